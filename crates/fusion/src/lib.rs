@@ -24,11 +24,13 @@ mod task;
 mod wire;
 
 pub use lookup::{
-    count_uncached_segments, limit_dimension_cache, restore_dimension_cache, save_dimension_cache,
-    start_dimension_cache, start_lookup_service,
+    count_uncached_segments, limit_dimension_cache, list_cached_values, restore_dimension_cache,
+    save_dimension_cache, start_dimension_cache, start_lookup_service,
 };
 pub use node::FusedScanNode;
-pub use partials::{PartialAggregates, count_partial_aggregates, start_partial_aggregates};
+pub use partials::{
+    PartialAggregates, count_partial_aggregates, list_view_values, start_partial_aggregates,
+};
 pub use physical::FusionCodec;
 pub use rewrite::{FusionOptions, PlanningContext, fuse_plan};
 pub use sharing::{SharingPolicy, start_scan_sharing};

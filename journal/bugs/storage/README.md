@@ -14,6 +14,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [New rows vanish after a former retention column is dropped](dropped-retention-column.md)
 - [An erasure beside a rename lost rows silently](erasure-beside-a-rename.md)
 - [An erasure lists a row that never existed](erasure-lists-the-values-of-an-upsert.md)
+- [An erased text stayed in the dimension cache, and entered new views](erased-texts-in-caches.md)
 - [An expiry with a new bound and an old cut](expiry-at-an-old-cut.md)
 - [A failed transaction kept dropped rows on disk](failed-transaction-keeps-rows.md)
 - [One full disk stops all expiry](full-disk-stops-expiry.md)

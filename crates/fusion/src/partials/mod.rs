@@ -31,8 +31,10 @@ mod view;
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 pub(crate) use reader::{maintain_view, read_partial_aggregates};
 use rumordb_execution::Executor;
+use rumordb_types::SqlResult;
 use serde::{Deserialize, Serialize};
 
 /// Whether a scan keeps and uses partial aggregates.
@@ -59,4 +61,16 @@ pub fn start_partial_aggregates(executor: &Arc<Executor>) {
 pub fn count_partial_aggregates(executor: &Executor) -> usize {
     let views = executor.get_node_state::<cache::ViewCache>().list_views();
     views.iter().map(|view| view.count_partials()).sum()
+}
+
+/// Returns the interned values of each dimension column of each view that this node keeps.
+pub fn list_view_values(executor: &Executor) -> SqlResult<Vec<ArrayRef>> {
+    let mut values = Vec::new();
+    for view in executor.get_node_state::<cache::ViewCache>().list_views() {
+        let compiled = view.load_program()?;
+        for encoding in compiled.program.lookups.iter().flat_map(|lookup| &lookup.encodings) {
+            values.extend(encoding.list_values()?);
+        }
+    }
+    Ok(values)
 }

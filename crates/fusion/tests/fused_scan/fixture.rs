@@ -27,7 +27,8 @@ use rumordb_execution::{
 use rumordb_fusion::{
     FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PlanningContext, SharingPolicy,
     count_partial_aggregates, count_uncached_segments, fuse_plan, limit_dimension_cache,
-    start_dimension_cache, start_lookup_service, start_partial_aggregates, start_scan_sharing,
+    list_cached_values, list_view_values, start_dimension_cache, start_lookup_service,
+    start_partial_aggregates, start_scan_sharing,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -140,6 +141,15 @@ impl Fixture {
     /// Returns the number of partial aggregates of each node.
     pub fn count_partial_aggregates(&self) -> Vec<usize> {
         self.executors.iter().map(|executor| count_partial_aggregates(executor)).collect()
+    }
+
+    /// Returns whether the dimension cache or a view of any node has interned `text`.
+    pub fn has_interned_text(&self, text: &str) -> bool {
+        let results =
+            self.executors.iter().flat_map(|one| [list_cached_values(one), list_view_values(one)]);
+        results.flat_map(Result::unwrap).any(|values| {
+            (0..values.len()).any(|index| array_value_to_string(&values, index).unwrap() == text)
+        })
     }
 
     /// Returns the size of the largest cache.

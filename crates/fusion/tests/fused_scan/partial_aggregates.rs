@@ -6,6 +6,7 @@ use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use rumordb_storage::build_erasure;
 use rumordb_types::{Cut, Mutation, Operation, Value};
 
 use crate::dimension_cache::{build_mutation, build_update, generate_mutations};
@@ -210,5 +211,31 @@ async fn standby_replicas_build_the_partial_aggregates_of_a_repeated_query() {
         fixture.runner.read_plan.replicas[partition.0 as usize] = vec![node];
         compare_with_scan(&fixture, MAIN_QUERY).await;
     }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn erased_text_leaves_the_dimension_cache_and_enters_no_later_view() {
+    const TEXT: &str = "erased category";
+    let (mut fixture, sql) = (start_fixture(3).await, build_query(QUERIES[2], 1));
+    let update = build_update(build_item_id(7), 1, Value::Text(TEXT.into()));
+    for operation in [update, Operation::Delete { key: vec![build_item_id(7)] }] {
+        let mutation = build_mutation(&fixture, "items", vec![operation]);
+        let token = fixture.cluster.commit_visibly(vec![mutation]).await;
+        fixture.runner.read_plan.cut.join(&token);
+        compare_with_scan(&fixture, &sql).await;
+        assert!(fixture.has_interned_text(TEXT));
+    }
+    let frontier = fixture.runner.read_plan.cut.vector.clone();
+    let token = fixture.cluster.commit_visibly(vec![build_erasure(&frontier, &frontier)]).await;
+    fixture.runner.read_plan.cut.join(&token);
+    let repeat_query = async {
+        while fixture.has_interned_text(TEXT) {
+            compare_with_scan(&fixture, &sql).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), repeat_query).await.unwrap();
+    wait_until_served(&fixture, &sql).await;
+    assert!(!fixture.has_interned_text(TEXT));
     fixture.cluster.shutdown().await;
 }

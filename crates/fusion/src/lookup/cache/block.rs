@@ -10,7 +10,7 @@ use rumordb_kernels::{
     search_sorted_hashes, take_bits,
 };
 use rumordb_types::array::build_array;
-use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, Value};
+use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, Value, VersionVector};
 
 use super::protocol::KeyedRow;
 use super::segment_keys::StoredKeys;
@@ -25,6 +25,10 @@ const MAX_MERGED_LENGTH_RATIO: usize = 6;
 pub(super) struct CachedColumn {
     pub definition: ColumnDefinition,
     pub encoding: Encoding,
+    /// The erasures in every cut whose values it interns. An interner never removes a value, and a
+    /// query evaluates all of them, so the column serves no cut with a further erasure (I10).
+    /// `None` if the values are integers, of which a query reads only those of existing rows.
+    pub erasures: Option<VersionVector>,
 }
 
 /// The dimension's row, or its absence, for each of some keys.
@@ -49,6 +53,18 @@ pub(super) struct Block {
 pub(super) struct SegmentBlock {
     pub keys: Arc<StoredKeys>,
     pub values: EntryValues,
+}
+
+impl CachedColumn {
+    /// Returns whether it may receive the values at `cut`.
+    pub fn accepts_cut(&self, cut: &VersionVector) -> bool {
+        self.erasures.as_ref().is_none_or(|erasures| cut.covers(erasures))
+    }
+
+    /// Returns whether it may hold a value that one of `erasures` has erased.
+    pub fn precedes_erasures(&self, erasures: &VersionVector) -> bool {
+        self.erasures.as_ref().is_some_and(|own_erasures| !own_erasures.covers(erasures))
+    }
 }
 
 impl EntryValues {

@@ -103,7 +103,8 @@ async fn try_update_blocks(
     Contents { blocks, label, .. }: Contents,
     caller: &RowCaller,
 ) -> SqlResult<()> {
-    let (cut, columns) = (&caller.read_plan.cut.vector, dimension.list_columns());
+    let (cut, mut columns) = (&caller.read_plan.cut.vector, dimension.list_columns());
+    columns.retain(|column| column.accepts_cut(cut));
     let Some(mut range) = label.filter(|_| !blocks.is_empty()) else { return Ok(()) };
     range.add_cut(cut);
     let key_count: usize = blocks.values().map(|block| block.keys.get_count()).sum();

@@ -40,6 +40,7 @@ mod state;
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 pub(crate) use reader::CacheReader;
 pub(crate) use row_reader::{
     Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, RefreshCut,
@@ -66,6 +67,13 @@ pub fn limit_dimension_cache(executor: &Executor, size_limit: usize) -> usize {
     let cache = executor.get_node_state::<state::DimensionCache>();
     cache.set_size_limit(size_limit);
     cache.measure_size()
+}
+
+/// Returns the interned values of each cached column.
+pub fn list_cached_values(executor: &Executor) -> SqlResult<Vec<ArrayRef>> {
+    let dimensions = executor.get_node_state::<state::DimensionCache>().list_dimensions();
+    let columns = dimensions.iter().flat_map(|dimension| dimension.list_columns());
+    columns.filter_map(|column| column.encoding.list_values().transpose()).collect()
 }
 
 /// Returns the number of this node's segments that lack a cached column, once for each join.

@@ -128,8 +128,11 @@ impl CacheReader {
                     true => cache.open_dimension(schema),
                     false => DimensionCache::default().open_dimension(schema),
                 };
+                let storage = executor.get_replication().get_storage();
+                let erasures = storage.list_erasures(&environment.get_read_plan().cut.vector);
+                let definitions = definitions.into_iter();
                 let columns =
-                    dimension.register_use(table, key_definition.id, definitions.into_iter())?;
+                    dimension.register_use(table, key_definition.id, definitions, &erasures)?;
                 lookups.push(CachedLookup {
                     index,
                     lookup: lookup.clone(),
@@ -275,7 +278,7 @@ impl CacheReader {
         segment_group: &'a [Arc<SegmentScan>],
     ) -> SqlResult<LookupPlan<'a>> {
         let contents = lookup.dimension.copy_contents();
-        let has_sources = contents.blocks.keys().any(|&id| contents.has_block(id, &lookup.columns));
+        let has_sources = contents.has_any_block(&lookup.columns);
         let mut budget = LazyCell::new(|| self.cache.compute_budget());
         let (mut scans, mut new_columns) = (Vec::new(), Vec::new());
         for scan in segment_group.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
@@ -329,7 +332,7 @@ impl CacheReader {
         let (CachedLookup { dimension, columns, .. }, pool) =
             (plan.lookup, self.environment.get_memory_pool());
         let assembly = Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool)?;
-        let is_first = plan.contents.blocks.is_empty() && !plan.lookup.is_selective;
+        let is_first = !plan.contents.has_any_block(columns) && !plan.lookup.is_selective;
         let is_kept = is_first || plan.is_large();
         let is_scanned = is_first
             || (is_kept || plan.lookup.is_selective)

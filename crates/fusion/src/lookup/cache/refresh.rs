@@ -95,6 +95,8 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
         return Ok(());
     }
     let read_plan = replication.choose_cut(&Default::default()).await?;
+    let erasures = replication.get_storage().list_erasures(&read_plan.cut.vector);
+    dimensions.iter().for_each(|dimension| dimension.remove_erased_columns(&erasures));
     let mut request = RowRequest { cut: read_plan.cut.clone(), label: None, tables: Vec::new() };
     let mut caller =
         RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
@@ -121,6 +123,9 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
     (caller.query, caller.read_plan.cut) =
         (response.query.unwrap_or(caller.query), response.cut.clone());
     caller.executor.get_node_state::<RefreshCut>().record_cut(&response.cut);
+    refreshes.retain(|refresh| {
+        refresh.columns.iter().all(|column| column.accepts_cut(&response.cut.vector))
+    });
     let (mut is_continuous, mut advanced) = (true, Vec::new());
     for refresh in refreshes {
         match refresh.advance_blocks(&response)? {

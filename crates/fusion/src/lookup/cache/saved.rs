@@ -221,8 +221,11 @@ impl SavedDimension {
         let dimension = executor.get_node_state::<DimensionCache>().open_dimension(&self.schema);
         let (backfill_lock, mut columns) =
             (Arc::clone(&dimension.backfill_lock).try_lock_owned().ok(), Vec::new());
+        let storage = executor.get_replication().get_storage();
+        let erasures = storage.list_erasures(&self.build_label().floor);
         for (fact_table, key_column) in &self.references {
-            columns = dimension.register_use(fact_table, *key_column, self.columns.iter())?;
+            let definitions = self.columns.iter();
+            columns = dimension.register_use(fact_table, *key_column, definitions, &erasures)?;
         }
         let changes = extract_changes(response, self.schema.id, &self.build_label(), &columns)?;
         let Some(changes) = changes else { return Ok(None) };

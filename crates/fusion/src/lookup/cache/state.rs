@@ -259,32 +259,52 @@ impl ReclaimableCache for DimensionCache {
 }
 
 impl CachedDimension {
-    /// Records that a query joins `key_column` of `fact_table` with the columns `definitions`.
+    /// Records that a query joins `key_column` of `fact_table` with the columns `definitions`, at
+    /// a cut with `erasures`. A cut that precedes the erasures of a cached column gets a temporary one.
     pub fn register_use<'a>(
         &self,
         fact_table: &Arc<TableSchema>,
         key_column: ColumnId,
         definitions: impl Iterator<Item = &'a ColumnDefinition>,
+        erasures: &VersionVector,
     ) -> SqlResult<Vec<Arc<CachedColumn>>> {
         let (mut state, now) = (self.state.lock(), Instant::now());
+        state.columns.retain(|(column, _)| !column.precedes_erasures(erasures));
         state.references.insert((fact_table.id, key_column), Arc::clone(fact_table));
         state.last_use_time = Some(now);
         state.last_scan_time.get_or_insert(now);
         let open_column = |definition: &ColumnDefinition| {
             let known =
                 state.columns.iter_mut().find(|(column, _)| column.definition.id == definition.id);
-            if let Some((column, use_time)) = known {
+            let is_temporary = known.is_some();
+            if let Some((column, use_time)) = known
+                && column.erasures.as_ref().is_none_or(|known_erasures| known_erasures == erasures)
+            {
                 *use_time = now;
                 return Ok(Arc::clone(column));
             }
             let encoding =
                 Encoding::for_type(&definition.column_type.to_arrow(), &self.interner_pool)?;
-            let column = Arc::new(CachedColumn { definition: definition.clone(), encoding });
-            state.columns.push((Arc::clone(&column), now));
-            state.last_scan_time = Some(now);
+            let erasures = matches!(encoding, Encoding::Interned(_)).then(|| erasures.clone());
+            let column =
+                Arc::new(CachedColumn { definition: definition.clone(), encoding, erasures });
+            if !is_temporary {
+                state.columns.push((Arc::clone(&column), now));
+                state.last_scan_time = Some(now);
+            }
             Ok(column)
         };
         definitions.map(open_column).collect()
+    }
+
+    /// Discards the columns that may hold a value which one of `erasures` has erased.
+    pub fn remove_erased_columns(&self, erasures: &VersionVector) {
+        let DimensionState { columns, contents, stale_contents, .. } = &mut *self.state.lock();
+        columns.retain(|(column, _)| !column.precedes_erasures(erasures));
+        let stale_contents = stale_contents.iter_mut().map(|(stale, _)| stale);
+        for block in stale_contents.chain([contents]).flat_map(|one| one.blocks.values_mut()) {
+            block.values.columns.retain(|(column, _)| !column.precedes_erasures(erasures));
+        }
     }
 
     pub fn list_columns(&self) -> Vec<Arc<CachedColumn>> {
@@ -433,6 +453,10 @@ impl Contents {
             keys.get_byte_count() + keys.measure_droppable_hashes() + values.get_byte_count()
         });
         sizes.sum()
+    }
+
+    pub fn has_any_block(&self, columns: &[Arc<CachedColumn>]) -> bool {
+        self.blocks.values().any(|stored| stored.values.has_columns(columns))
     }
 
     pub fn has_block(&self, id: BlockId, columns: &[Arc<CachedColumn>]) -> bool {
