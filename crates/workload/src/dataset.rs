@@ -129,7 +129,7 @@ enum Variable {
 /// The parameters of one generated data set.
 #[derive(Clone, Copy, Debug)]
 pub struct Dataset {
-    /// The size: scale 1 has 3e9 sales and 4e7 items.
+    /// The size: scale 1 has 3e9 sales and 4e7 items. Above 1, only the sales grow.
     pub scale: f64,
     /// Selects one of the equally distributed data sets.
     pub seed: u64,
@@ -142,14 +142,14 @@ impl Dataset {
     pub fn get_row_count(&self, table: Table) -> u64 {
         match table {
             Table::Stores => STORE_COUNT,
-            Table::Items => ((4e7 * self.scale).round() as u64).max(1),
+            Table::Items => ((4e7 * self.scale.min(1.0)).round() as u64).max(1),
             Table::Sales => ((3e9 * self.scale).round() as u64).max(1),
         }
     }
 
     /// Returns the number of customers that sales are drawn from.
     pub fn get_customer_count(&self) -> u64 {
-        ((5e7 * self.scale).round() as u64).max(1000)
+        ((5e7 * self.scale.min(1.0)).round() as u64).max(1000)
     }
 
     /// Returns the store with id `index + 1`.

@@ -45,7 +45,7 @@ enum Command {
 
 #[derive(Args, Clone, Copy)]
 struct DatasetArguments {
-    /// The size: 1 is 3e9 sales and 4e7 items.
+    /// The size: 1 is 3e9 sales and 4e7 items. Above 1, only the sales grow.
     #[arg(long, default_value_t = 0.001)]
     scale: f64,
     /// Selects one of the equally distributed data sets.
