@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use rumordb_types::{CommitId, TableId, VersionVector};
 
-use super::SchemaId;
+use super::{AttributeChange, RoleAttributes, SchemaId};
 
 /// As in PostgreSQL, every role has these until they are revoked.
 const DEFAULT_PERMISSIONS: [Permission; 2] = [
@@ -115,6 +115,10 @@ pub enum AccessChange {
         seen_revocations: BTreeSet<ChangeId>,
         seen_commits: VersionVector,
     },
+    SetAttribute {
+        role: RoleId,
+        change: AttributeChange,
+    },
 }
 
 /// One password of a role.
@@ -130,6 +134,7 @@ pub struct AccessControl {
     roles: OrdMap<String, BTreeSet<RoleId>>,
     dropped_roles: OrdSet<RoleId>,
     passwords: OrdMap<RoleId, BTreeMap<ChangeId, Password>>,
+    attributes: OrdMap<RoleId, RoleAttributes>,
     permissions: OrdMap<Permission, PermissionHistory>,
     permission_change_count: usize,
 }
@@ -226,6 +231,11 @@ impl AccessControl {
         self.passwords.get(&role)?.last_key_value()?.1.verifier.as_ref()
     }
 
+    /// Returns the connection limit and the default settings of `role`.
+    pub fn get_attributes(&self, role: RoleId) -> &RoleAttributes {
+        self.attributes.get(&role).unwrap_or(RoleAttributes::EMPTY)
+    }
+
     /// Returns whether `permission` is granted.
     pub fn has_permission(&self, permission: Permission) -> bool {
         self.permissions
@@ -280,18 +290,22 @@ impl AccessControl {
 
     /// Iterates over the changes that a concurrent one has replaced, each with the name of its role
     /// and of its statement.
-    pub(crate) fn list_lost_changes(&self) -> impl Iterator<Item = (ChangeId, &str, &str)> {
+    pub(crate) fn list_lost_changes(&self) -> impl Iterator<Item = (ChangeId, &str, String)> {
         let roles = self.roles.iter().flat_map(|(name, roles)| {
             let losers = roles.iter().rev().skip(1);
             let losers = losers.filter(|role| !self.dropped_roles.contains(*role));
-            losers.map(|&role| (role, name.as_str(), "CREATE ROLE"))
+            losers.map(|&role| (role, name.as_str(), "CREATE ROLE".to_owned()))
         });
         let histories =
             self.list_roles().filter_map(|(name, role)| Some((name, self.passwords.get(&role)?)));
-        roles.chain(histories.flat_map(|(name, passwords)| {
+        let attributes = self.list_roles().flat_map(|(name, role)| {
+            let losers = self.get_attributes(role).list_lost_changes();
+            losers.map(move |(id, attribute)| (id, name, attribute.format_statement()))
+        });
+        roles.chain(attributes).chain(histories.flat_map(|(name, passwords)| {
             let is_seen = |id| passwords.values().any(|other| other.replaced == Some(id));
             let losers = passwords.keys().rev().skip(1).filter(move |&&id| !is_seen(id));
-            losers.map(move |&id| (id, name, "ALTER ROLE PASSWORD"))
+            losers.map(move |&id| (id, name, "ALTER ROLE PASSWORD".to_owned()))
         }))
     }
 
@@ -306,6 +320,9 @@ impl AccessControl {
             }
             AccessChange::SetPassword { role, id, password } => {
                 self.passwords.entry(role).or_default().insert(id, password);
+            }
+            AccessChange::SetAttribute { role, change } => {
+                self.attributes.entry(role).or_default().apply_change(change);
             }
             AccessChange::Grant { permission, seen_revocations } => self.add_grant(
                 permission,
@@ -336,7 +353,7 @@ impl AccessControl {
 }
 
 impl ChangeId {
-    fn order_after(self, replaced: Option<Self>) -> Self {
+    pub(super) fn order_after(self, replaced: Option<Self>) -> Self {
         let earliest = replaced.map_or(i64::MIN, |id| id.timestamp.saturating_add(1));
         Self { timestamp: self.timestamp.max(earliest), ..self }
     }

@@ -120,7 +120,7 @@ impl Catalog {
             }
         }
         for (id, name, statement) in self.access.list_lost_changes() {
-            let values = || build_values([("role", name.into()), ("statement", statement.into())]);
+            let values = || build_values([("role", name.into()), ("statement", statement.clone())]);
             let kind = ConflictKind::ConcurrentRoleChange;
             add_conflict(id.nonce, "pg_roles", kind, values(), values());
         }
@@ -202,6 +202,9 @@ impl Catalog {
         let (role, statement) = match change {
             AccessChange::SetPassword { role, .. } => {
                 (Some(*role), "ALTER ROLE PASSWORD".to_owned())
+            }
+            AccessChange::SetAttribute { role, change } => {
+                (Some(*role), change.attribute.format_statement())
             }
             _ => {
                 let permission = change.find_permission()?;

@@ -90,6 +90,11 @@ pub struct RoleDump {
     pub can_log_in: bool,
     pub is_superuser: bool,
     pub password_verifier: Option<PasswordVerifier>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub connection_limit: Option<u32>,
+    /// The names and the values of `ALTER ROLE ... SET`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub settings: Vec<(String, String)>,
 }
 
 /// One privilege on one table or view.
@@ -167,11 +172,15 @@ impl Catalog {
         }
 
         for (name, role) in access.list_roles() {
+            let attributes = access.get_attributes(role);
+            let settings = attributes.list_settings();
             dump.roles.push(RoleDump {
                 name: name.to_owned(),
                 can_log_in: access.has_permission(Permission::Login(role)),
                 is_superuser: access.has_permission(Permission::Superuser(role)),
                 password_verifier: access.find_verifier(role).cloned(),
+                connection_limit: attributes.find_connection_limit(),
+                settings: settings.map(|(name, value)| (name.into(), value.into())).collect(),
             });
         }
         for table in tables() {

@@ -19,7 +19,8 @@ use super::{AccessChange, Alteration, Catalog, Permission, RoleId};
 enum Target {
     Table(TableId),
     Permission(Permission),
-    Password(RoleId),
+    /// The password or an attribute of a role.
+    Role(RoleId),
 }
 
 type CommittedEntry = (CommitId, Arc<Entry>);
@@ -110,7 +111,9 @@ impl Catalog {
             Entry::ChangeAccess(AccessChange::Revoke { permission, .. }) => {
                 return changes.remove_entries(Target::Permission(*permission), removal, |_| true);
             }
-            Entry::ChangeAccess(AccessChange::SetPassword { role, .. }) => Target::Password(*role),
+            Entry::ChangeAccess(
+                AccessChange::SetPassword { role, .. } | AccessChange::SetAttribute { role, .. },
+            ) => Target::Role(*role),
             Entry::ChangeAccess(change) if let Some(permission) = change.find_permission() => {
                 Target::Permission(permission)
             }
@@ -134,7 +137,7 @@ impl Catalog {
                             .is_some_and(|(column, dropped)| dropped.contains_key(&column))
                 }
                 Target::Permission(permission) => !self.access.has_permission(permission),
-                Target::Password(_) => false,
+                Target::Role(_) => false,
             })
         })
     }
@@ -177,7 +180,7 @@ impl Target {
         match self {
             Self::Table(_) => None,
             Self::Permission(permission) => permission.find_grantee(),
-            Self::Password(role) => Some(role),
+            Self::Role(role) => Some(role),
         }
     }
 }

@@ -168,11 +168,11 @@ impl TaskEnvironment {
         Arc::new(Self {
             query_state,
             memory_pool: ticket.clone(),
+            cpu_meter: executor.query_runtime.create_meter(ticket.clone()),
             executor,
             read_plan,
             report: Mutex::default(),
             assignment,
-            cpu_meter: CpuMeter::for_query(ticket.clone()),
             ticket,
             lost_input: OnceLock::new(),
             split_filter: OnceLock::new(),

@@ -24,11 +24,11 @@ use rumordb_types::{
 };
 use tokio::runtime::Handle;
 
-use crate::admission::{Admission, CacheGovernor, ProcessMemory};
+use crate::admission::{Admission, CacheGovernor, ProcessMemory, ResourceShare};
 use crate::codec::PlanCodec;
 use crate::protocol::*;
 use crate::query_state::{QueryRegistry, QueryState};
-use crate::runtime::{CpuMeter, QueryRuntime};
+use crate::runtime::{QueryRuntime, ThreadPool};
 use crate::spill_directory::SpillDirectory;
 use crate::suspicion::SuspectedNodes;
 use crate::{
@@ -96,7 +96,7 @@ pub struct Executor {
     /// Runs coordination, which must stay responsive while the query threads are busy.
     pub(crate) network_runtime: Handle,
     pub(crate) query_runtime: QueryRuntime,
-    background_runtime: QueryRuntime,
+    background_runtime: ThreadPool,
 }
 
 impl Executor {
@@ -130,13 +130,13 @@ impl Executor {
             lookup_permits: lookup::LookupPermits::new(options.query_thread_count),
             options,
             codec: PlanCodec::new(codecs),
-            queries: QueryRegistry::new(query_runtime.get_handle().clone()),
+            queries: QueryRegistry::new(query_runtime.get_short_handle().clone()),
             node_state: QueryState::default(),
             suspected_nodes: SuspectedNodes::default(),
             slow_nodes: Arc::default(),
             network_runtime: Handle::current(),
             query_runtime,
-            background_runtime: QueryRuntime::start_background()?,
+            background_runtime: ThreadPool::start_background()?,
         });
         executor.register_services();
         tokio::spawn(relay::maintain_connections(Arc::downgrade(&executor)));
@@ -151,7 +151,17 @@ impl Executor {
         graph: StageGraph,
         read_plan: ReadPlan,
     ) -> SqlResult<ResultStream> {
-        coordinator::start_query(self.clone(), graph, read_plan)
+        self.execute_in_share(graph, read_plan, ResourceShare::default())
+    }
+
+    /// Does what [`Self::execute`] does, for a role with `share`.
+    pub fn execute_in_share(
+        self: &Arc<Self>,
+        graph: StageGraph,
+        read_plan: ReadPlan,
+        share: ResourceShare,
+    ) -> SqlResult<ResultStream> {
+        coordinator::start_query(self.clone(), graph, read_plan, share)
     }
 
     /// Returns the row of each primary key in `keys` at the cut of `read_plan`, or fails with
@@ -219,7 +229,7 @@ impl Executor {
     ) -> SqlResult<(T, Duration)> {
         let state = self.queries.open_state(query);
         let ticket = state.ticket.get_or_init(|| self.admission.open_ticket(query));
-        let meter = CpuMeter::for_query(ticket.clone());
+        let meter = self.query_runtime.create_meter(ticket.clone());
         let output =
             ticket.run_until_evicted(self.query_runtime.run_metered(meter.clone(), future)).await?;
         Ok((output, meter.take_time()))
@@ -311,6 +321,11 @@ impl Executor {
     /// Returns the runtime of the query threads.
     pub fn get_runtime(&self) -> &Handle {
         self.query_runtime.get_handle()
+    }
+
+    /// Returns the runtime for the short steps of queries. Its threads preempt the query threads.
+    pub fn get_short_query_runtime(&self) -> &Handle {
+        self.query_runtime.get_short_handle()
     }
 
     /// Returns the runtime for work that no query waits for. Its thread has a lower priority.

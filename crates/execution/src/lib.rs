@@ -40,7 +40,7 @@ mod suspicion;
 mod task;
 mod window;
 
-pub use admission::ProcessMemory;
+pub use admission::{ProcessMemory, ResourceShare};
 pub use batch::{build_batch, wrap_stream};
 pub use batch_size::{evaluate_expression, has_variable_size};
 pub use coordinator::ResultStream;

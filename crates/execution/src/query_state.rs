@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::admission::Ticket;
+use crate::admission::{ResourceShare, Ticket};
 
 /// A state expires after one whole interval without renewal, so after one to two intervals.
 const LEASE_INTERVAL: Duration = Duration::from_secs(6);
@@ -24,16 +24,18 @@ const LEASE_INTERVAL: Duration = Duration::from_secs(6);
 /// Identifies a query in the cluster. Ids are ordered by start time, on the coordinators' clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueryId {
-    start_microseconds: u64,
+    pub(crate) start_microseconds: u64,
     /// Keeps the ids of different coordinators, and of a restarted one, apart.
     pub random_bits: u64,
+    /// Part of the id, so that each node that works for the query knows it.
+    pub(crate) share: ResourceShare,
 }
 
 impl QueryId {
     /// Returns the id of a query that starts now.
     pub fn generate_random() -> Self {
         let start_microseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { start_microseconds, random_bits: rand::random() }
+        Self { start_microseconds, random_bits: rand::random(), share: ResourceShare::default() }
     }
 
     /// Returns an id that all nodes derive from `cut`, under which unrelated tasks can share its reads.
@@ -44,6 +46,7 @@ impl QueryId {
         Self {
             start_microseconds: cut.timestamp.0,
             random_bits: cut.vector.iter().fold(0, add_entry),
+            share: ResourceShare::default(),
         }
     }
 }

@@ -7,7 +7,7 @@ use chrono::{DateTime, Utc};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
-use rumordb_execution::{Executor, ExecutorOptions, TableOverlay, wrap_stream};
+use rumordb_execution::{Executor, ExecutorOptions, ResourceShare, TableOverlay, wrap_stream};
 use rumordb_fusion::{
     FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service,
     start_partial_aggregates, start_scan_sharing,
@@ -48,6 +48,8 @@ pub struct QueryRequest {
     pub uncommitted: HashMap<TableId, Arc<TableOverlay>>,
     /// When the query stops waiting for unavailable data.
     pub deadline: ReadDeadline,
+    /// The share of the session's role.
+    pub share: ResourceShare,
 }
 
 /// A running query. Dropping `stream` cancels it on every node.
@@ -109,6 +111,7 @@ impl QueryEngine {
             LogicalPlan::Analyze(analyze) => LogicalPlan::clone(&analyze.input),
             _ => plan.clone(),
         };
+        let share = request.share;
         let stages = self.plan_stages(query, request, read_plan.clone()).await?;
         let (cut, notices) = (has_cut.then(|| read_plan.cut.clone()), read_plan.notices.clone());
         let (layout, completeness) = (read_plan.layout.clone(), read_plan.completeness);
@@ -117,7 +120,8 @@ impl QueryEngine {
         let stream = if matches!(plan, LogicalPlan::Explain(_)) {
             build_explanation(&stages, None, &layout)?
         } else {
-            let mut rows = self.executor.execute(stages.graph.clone(), read_plan)?;
+            let mut rows =
+                self.executor.execute_in_share(stages.graph.clone(), read_plan, share)?;
             metrics.push(rows.get_metrics_handle());
             if matches!(plan, LogicalPlan::Analyze(_)) {
                 while rows.try_next().await?.is_some() {}
@@ -160,7 +164,7 @@ impl QueryEngine {
         let _cancel_on_drop = cancellation.clone().drop_guard();
         let (executor, statistics) = (self.executor.clone(), self.statistics.clone());
         let (thresholds, plan_cache) = (self.thresholds, self.plan_cache.clone());
-        let planning = self.executor.get_runtime().spawn_blocking(move || {
+        let planning = self.executor.get_short_query_runtime().spawn_blocking(move || {
             run_cancellable(cancellation.clone(), || {
                 QueryPlanner::new(
                     executor,

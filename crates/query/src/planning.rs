@@ -216,8 +216,10 @@ impl QueryPlanner {
 
     /// Runs `graph` at the cut of the query, and returns all its rows.
     fn run_graph(&self, graph: StageGraph) -> Result<Vec<RecordBatch>> {
-        let rows =
-            self.executor.execute(graph.clone(), self.read_plan.clone()).map_err(wrap_error)?;
+        let rows = self
+            .executor
+            .execute_in_share(graph.clone(), self.read_plan.clone(), self.request.share)
+            .map_err(wrap_error)?;
         self.subqueries.borrow_mut().push((graph, rows.get_metrics_handle()));
         let reserve_memory = async |batch: RecordBatch| {
             self.subquery_memory.try_grow(batch.get_array_memory_size())?;

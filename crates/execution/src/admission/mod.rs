@@ -9,6 +9,7 @@
 mod caches;
 mod policy;
 mod priority;
+mod roles;
 mod ticket;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,8 @@ use rumordb_types::SqlResult;
 pub(crate) use self::caches::CacheGovernor;
 use self::policy::*;
 pub(crate) use self::priority::TaskPriority;
+pub use self::roles::ResourceShare;
+use self::roles::Roles;
 use self::ticket::NodeMemory;
 pub(crate) use self::ticket::Ticket;
 use crate::QueryId;
@@ -56,6 +59,7 @@ pub trait ProcessMemory: Debug + Send + Sync {
 #[derive(Debug)]
 pub(crate) struct Admission {
     node_memory: NodeMemory,
+    roles: Arc<Roles>,
     /// How often a task of a short query has entered the queue of the query threads.
     short_task_count: AtomicUsize,
     reviewed_at: Mutex<Instant>,
@@ -75,6 +79,7 @@ impl Admission {
         let (pauses, receiver) = mpsc::sync_channel(1);
         let admission = Arc::new(Self {
             node_memory: NodeMemory { pool, limit, caches, process_free_size: usize::MAX.into() },
+            roles: Arc::default(),
             short_task_count: 0.into(),
             reviewed_at: Instant::now().into(),
             evicted_at: Instant::now().into(),
@@ -106,7 +111,7 @@ impl Admission {
     pub fn open_ticket(self: &Arc<Self>, query: QueryId) -> Arc<Ticket> {
         let mut tickets = self.tickets.lock();
         tickets.get(&query).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let ticket = Arc::new(Ticket::new(self.clone()));
+            let ticket = Arc::new(Ticket::new(self.clone(), query.share));
             tickets.insert(query, Arc::downgrade(&ticket));
             ticket
         })

@@ -4,6 +4,7 @@
 //! memory on this node. The oldest query that makes progress is never paused. All nodes order
 //! queries alike, so the oldest one of the cluster runs everywhere, and waits form no cycle.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -13,7 +14,8 @@ const SHORT_CPU_TIME: Duration = Duration::from_millis(4);
 const LEVEL_RATIO: u128 = 8;
 /// A query up to this level may use the memory that longer ones must leave free.
 const MAX_OVERTAKING_LEVEL: u32 = 2;
-/// The long queries that run beside the oldest, and use the threads while it waits for a stage.
+/// The long queries that run beside the oldest, and use the threads while it waits for a stage. Beyond
+/// them, each other role runs one.
 const CONCURRENT_QUERY_COUNT: usize = 2;
 /// A query that has not needed a thread for this long leaves its turn to the next.
 pub const DEMAND_TIMEOUT: Duration = Duration::from_millis(8);
@@ -29,6 +31,8 @@ pub struct Usage {
     pub idle_time: Duration,
     /// Whether a task of it has started again to free its memory.
     pub was_preempted: bool,
+    /// See [`super::ResourceShare::role_hash`].
+    pub role_hash: u64,
 }
 
 /// Returns the reservation up to which a query is small, on a node with `memory_limit`.
@@ -54,7 +58,7 @@ pub fn choose_paused_queries(
     let other_size =
         queries.iter().map(|query| query.memory_size).sum::<usize>() - queries[oldest].memory_size;
     let spare_size = free_size.saturating_add(queries[oldest].memory_size);
-    let mut running_count = 0;
+    let (mut running_count, mut running_roles) = (0, HashSet::from([queries[oldest].role_hash]));
     for index in (oldest + 1..queries.len()).sorted_by_key(|&index| queries[index].get_level()) {
         let query = queries[index];
         let is_small =
@@ -68,9 +72,13 @@ pub fn choose_paused_queries(
         is_paused[index] = other_size > max_other_size
             || free_size < memory_limit / 8
             || spare_size < min_spare_size
-            || (is_long && running_count >= CONCURRENT_QUERY_COUNT);
-        running_count +=
-            usize::from(is_long && !is_paused[index] && query.idle_time < DEMAND_TIMEOUT);
+            || (is_long
+                && running_count >= CONCURRENT_QUERY_COUNT
+                && running_roles.contains(&query.role_hash));
+        if is_long && !is_paused[index] && query.idle_time < DEMAND_TIMEOUT {
+            running_count += 1;
+            running_roles.insert(query.role_hash);
+        }
     }
     is_paused
 }
@@ -134,6 +142,7 @@ mod tests {
             memory_size,
             idle_time: Duration::from_millis(idle_milliseconds),
             was_preempted: false,
+            role_hash: 0,
         }
     }
 
@@ -150,6 +159,14 @@ mod tests {
         assert_eq!(list_running(&[long; 5]), [0, 1, 2]);
         assert_eq!(list_running(&[long, long, long, (10, 0, 0), (1, 0, 0)]), [0, 1, 3, 4]);
         assert_eq!(list_running(&[long, (400, 0, 50), long, long, long]), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn each_role_runs_one_long_query_beside_those_of_others() {
+        let mut queries = [build_usage(&(400, 0, 0)); 6];
+        queries[4..].iter_mut().for_each(|query| query.role_hash = 1);
+        let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
+        assert_eq!(is_paused, [false, false, false, true, false, true]);
     }
 
     #[test]

@@ -13,7 +13,8 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::Notify;
 
 use super::policy::{Usage, compute_small_size};
-use super::{Admission, CacheGovernor};
+use super::roles::RoleTurn;
+use super::{Admission, CacheGovernor, ResourceShare};
 
 /// The memory that all queries and transactions of a node share.
 #[derive(Debug)]
@@ -43,7 +44,10 @@ impl NodeMemory {
 #[derive(Debug)]
 pub struct Ticket {
     pub(super) admission: Arc<Admission>,
+    share: ResourceShare,
     memory_size: AtomicUsize,
+    /// The bytes of all queries of the role, if it has a limit.
+    role_memory_size: Option<Arc<AtomicUsize>>,
     activity: Mutex<Activity>,
     /// Fails the running tasks of the query when the process has no memory left.
     pub(super) eviction: Notify,
@@ -63,7 +67,7 @@ struct Activity {
 }
 
 impl Ticket {
-    pub(super) fn new(admission: Arc<Admission>) -> Self {
+    pub(super) fn new(admission: Arc<Admission>, share: ResourceShare) -> Self {
         let activity = Activity {
             cpu_time: Duration::ZERO,
             running_poll_count: 0,
@@ -73,7 +77,9 @@ impl Ticket {
             wakers: Vec::new(),
         };
         Self {
+            role_memory_size: admission.roles.open_memory_size(share),
             admission,
+            share,
             memory_size: 0.into(),
             activity: activity.into(),
             eviction: Notify::new(),
@@ -95,6 +101,16 @@ impl Ticket {
         // A full channel already wakes the thread.
         let _ = self.admission.pauses.try_send(());
         Poll::Pending
+    }
+
+    /// Returns the CPU time that the query has used on this node.
+    pub fn get_cpu_time(&self) -> Duration {
+        self.activity.lock().cpu_time
+    }
+
+    /// Returns the state with which the task of `waker` competes with those of other roles.
+    pub fn open_role_turn(&self, waker: Waker) -> RoleTurn {
+        RoleTurn::new(self.admission.roles.clone(), self.share, waker)
     }
 
     /// Runs `future`, or fails with SQLSTATE 53200 if the node evicts the query.
@@ -145,7 +161,35 @@ impl Ticket {
             memory_size: self.reserved(),
             idle_time: if is_active { Duration::ZERO } else { activity.active_at.elapsed() },
             was_preempted: activity.was_preempted,
+            role_hash: self.share.role_hash,
         }
+    }
+
+    fn add_memory_size(&self, size: usize) {
+        self.memory_size.fetch_add(size, Relaxed);
+        self.role_memory_size.iter().for_each(|total| _ = total.fetch_add(size, Relaxed));
+    }
+
+    /// Fails if the queries of the role would exceed its limit. As in [`Self::has_room`], operators that
+    /// can spill leave a part to the others.
+    fn check_role_limit(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
+        let Some(size) = self.role_memory_size.as_ref().map(|size| size.load(Relaxed)) else {
+            return Ok(());
+        };
+        let percent = usize::from(self.share.memory_percent);
+        let limit = self.admission.node_memory.limit / 100 * percent;
+        let should_spill = reservation.consumer().can_spill() && reservation.size() > limit / 16;
+        if additional > 0 && size + additional > if should_spill { limit / 8 * 5 } else { limit } {
+            return resources_err!(
+                "out of memory: {} needs {} KiB more on a node where the queries of the role hold {} \
+                 of {} KiB, at rumordb.max_memory_percent = {percent}",
+                reservation.consumer().name(),
+                additional.div_ceil(1 << 10),
+                size >> 10,
+                limit >> 10
+            );
+        }
+        Ok(())
     }
 
     /// The last eighth of the pool is for transactions, and half of it also for small queries.
@@ -186,15 +230,17 @@ impl MemoryPool for Ticket {
 
     fn grow(&self, reservation: &MemoryReservation, additional: usize) {
         self.admission.node_memory.pool.grow(reservation, additional);
-        self.memory_size.fetch_add(additional, Relaxed);
+        self.add_memory_size(additional);
     }
 
     fn shrink(&self, reservation: &MemoryReservation, size: usize) {
         self.admission.node_memory.pool.shrink(reservation, size);
         self.memory_size.fetch_sub(size, Relaxed);
+        self.role_memory_size.iter().for_each(|total| _ = total.fetch_sub(size, Relaxed));
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
+        self.check_role_limit(reservation, additional)?;
         if additional > compute_small_size(self.admission.node_memory.limit) {
             self.admission.review_queries();
         }
@@ -210,7 +256,7 @@ impl MemoryPool for Ticket {
             );
         }
         self.admission.node_memory.pool.try_grow(reservation, additional)?;
-        self.memory_size.fetch_add(additional, Relaxed);
+        self.add_memory_size(additional);
         Ok(())
     }
 

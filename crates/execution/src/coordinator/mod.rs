@@ -37,8 +37,8 @@ use crate::task::{
     encode_read_plan, run_attempt,
 };
 use crate::{
-    Executor, KeySource, LastTask, MetricsHandle, QueryId, StageGraph, StageIndex, StageMetrics,
-    TaskEnvironment,
+    Executor, KeySource, LastTask, MetricsHandle, QueryId, ResourceShare, StageGraph, StageIndex,
+    StageMetrics, TaskEnvironment,
 };
 
 pub use self::result::ResultStream;
@@ -53,8 +53,9 @@ pub fn start_query(
     executor: Arc<Executor>,
     graph: StageGraph,
     read_plan: ReadPlan,
+    share: ResourceShare,
 ) -> SqlResult<ResultStream> {
-    let (query, started_at) = (QueryId::generate_random(), Instant::now());
+    let (query, started_at) = (QueryId { share, ..QueryId::generate_random() }, Instant::now());
     let preparation = QueryPreparation::new(&executor, &read_plan, &graph.stages)?;
     let indices = 0..graph.stages.len();
     let stages: Vec<_> =

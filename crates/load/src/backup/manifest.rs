@@ -15,9 +15,9 @@ use super::{BackupSummary, sync_parent};
 
 pub const CATALOG_FILE: &str = "catalog.json";
 const MANIFEST_FILE: &str = "manifest.json";
-/// Covers the manifest, the catalog and the Parquet types. Each backup of version 1 is also valid
-/// in version 2, whose catalog has fields that the first readers of version 1 ignore.
-const FORMAT_VERSION: u32 = 2;
+/// Covers the manifest, the catalog and the Parquet types. Each backup is also valid in the later
+/// versions, whose catalogs have fields that earlier readers would ignore.
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {

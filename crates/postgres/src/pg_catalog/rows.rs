@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use rumordb_catalog::{Permission, RoleId};
+use rumordb_catalog::{Permission, RoleAttributes, RoleId};
 use rumordb_sql::{
     ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, PG_TYPES, PgType, list_io_functions,
     list_keywords, quote_identifier,
@@ -140,7 +140,12 @@ impl CatalogRows {
     }
 
     fn add_roles(&mut self, context: &QueryContext) {
-        self.add_role(ADMINISTRATOR_OID, &context.administrator, [true; 2]);
+        self.add_role(
+            ADMINISTRATOR_OID,
+            &context.administrator,
+            [true; 2],
+            &RoleAttributes::default(),
+        );
         let access = context.name_scope.catalog.get_access_control();
         for (name, role) in access.list_roles() {
             let permissions = [Permission::Login(role), Permission::Superuser(role)];
@@ -149,18 +154,34 @@ impl CatalogRows {
                 oid,
                 name,
                 permissions.map(|permission| access.has_permission(permission)),
+                access.get_attributes(role),
             );
         }
     }
 
-    fn add_role(&mut self, oid: u32, name: &str, [can_log_in, is_superuser]: [bool; 2]) {
-        let fields = build_fields!(
+    fn add_role(
+        &mut self,
+        oid: u32,
+        name: &str,
+        [can_log_in, is_superuser]: [bool; 2],
+        attributes: &RoleAttributes,
+    ) {
+        let mut fields = build_fields!(
             oid usesysid = oid,
             rolname usename = name,
             identifier = quote_identifier(name),
             rolsuper usesuper = is_superuser,
             rolcanlogin = can_log_in,
+            rolconnlimit = attributes.find_connection_limit().map_or(-1, i64::from),
         );
+        let format_element = |(name, value): (&str, &str)| {
+            format!("\"{name}={}\"", value.replace('\\', "\\\\").replace('"', "\\\""))
+        };
+        let elements = Vec::from_iter(attributes.list_settings().map(format_element));
+        if !elements.is_empty() {
+            fields
+                .extend(build_fields!(rolconfig useconfig = format!("{{{}}}", elements.join(","))));
+        }
         self.add_row(if can_log_in { "pg_roles pg_user" } else { "pg_roles" }, fields);
     }
 }

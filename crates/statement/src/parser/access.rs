@@ -2,8 +2,10 @@
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
 use rumordb_catalog::{DatabasePrivilege, Privilege, SchemaPrivilege};
 
+use super::control::{SettingAssignment, parse_assignments, parse_setting_name};
 use super::cursor::refuse_statement;
 use super::{
     ParserResult, Statement, consume_any_words, consume_words, expect_words, is_at_end, parse_name,
@@ -24,6 +26,10 @@ pub struct RoleOptions {
     pub is_superuser: Option<bool>,
     /// Empty for `PASSWORD NULL`.
     pub password: Option<String>,
+    /// -1 removes the limit.
+    pub connection_limit: Option<i64>,
+    pub settings: Vec<SettingAssignment>,
+    pub resets_all_settings: bool,
 }
 
 /// A `GRANT` or a `REVOKE`.
@@ -58,11 +64,11 @@ impl AccessStatement {
 /// Parses a statement about roles. Consumes nothing if the statement is another.
 pub(super) fn parse_access_statement(parser: &mut Parser) -> ParserResult<Option<Statement>> {
     Ok(Some(if consume_words(parser, "create role") {
-        parse_role(parser, None, AccessStatement::CreateRole)?
+        parse_role(parse_name(parser)?, parser, None, AccessStatement::CreateRole)?
     } else if consume_words(parser, "create user") {
-        parse_role(parser, Some(true), AccessStatement::CreateRole)?
+        parse_role(parse_name(parser)?, parser, Some(true), AccessStatement::CreateRole)?
     } else if consume_any_words(parser, &["alter role", "alter user"]) {
-        parse_role(parser, None, AccessStatement::AlterRole)?
+        parse_role_alteration(parser)?
     } else if consume_any_words(parser, &["drop role", "drop user"]) {
         let if_exists = consume_words(parser, "if exists");
         let names = parser.parse_comma_separated(parse_name)?;
@@ -78,15 +84,32 @@ pub(super) fn parse_access_statement(parser: &mut Parser) -> ParserResult<Option
     }))
 }
 
+fn parse_role_alteration(parser: &mut Parser) -> ParserResult<Statement> {
+    if consume_words(parser, "all") {
+        return Ok(refuse_statement(parser, "ALTER ROLE ALL"));
+    }
+    let (name, mut options) = (parse_name(parser)?, RoleOptions::default());
+    if consume_words(parser, "set") {
+        options.settings = parse_assignments(parser)?;
+    } else if consume_words(parser, "reset all") {
+        options.resets_all_settings = true;
+    } else if consume_words(parser, "reset") {
+        options.settings = vec![(parse_setting_name(parser)?, None)];
+    } else {
+        return parse_role(name, parser, None, AccessStatement::AlterRole);
+    }
+    Ok(Statement::Access(AccessStatement::AlterRole(name, options)))
+}
+
 fn parse_role(
+    name: String,
     parser: &mut Parser,
     can_log_in: Option<bool>,
     build_statement: fn(String, RoleOptions) -> AccessStatement,
 ) -> ParserResult<Statement> {
     const DEFAULT_OPTIONS: [&str; 5] =
         ["inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"];
-    let (name, mut options) =
-        (parse_name(parser)?, RoleOptions { can_log_in, ..Default::default() });
+    let mut options = RoleOptions { can_log_in, ..Default::default() };
     consume_words(parser, "with");
     while !is_at_end(parser) {
         if let Some(is_set) = parse_flag(parser, "login") {
@@ -97,10 +120,14 @@ fn parse_role(
             options.password = Some(String::new());
         } else if consume_any_words(parser, &["password", "encrypted password"]) {
             options.password = Some(parser.parse_literal_string()?);
+        } else if consume_words(parser, "connection limit") {
+            let sign = if parser.consume_token(&Token::Minus) { -1 } else { 1 };
+            let limit = i64::try_from(parser.parse_literal_uint()?).unwrap_or(i64::MAX);
+            options.connection_limit = Some(sign * limit);
         } else if !consume_any_words(parser, &DEFAULT_OPTIONS) {
             return Ok(refuse_statement(
                 parser,
-                "a role option other than LOGIN, SUPERUSER or PASSWORD",
+                "a role option other than LOGIN, SUPERUSER, PASSWORD or CONNECTION LIMIT",
             ));
         }
     }

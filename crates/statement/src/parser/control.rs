@@ -150,7 +150,12 @@ fn parse_control_statement(parser: &mut Parser) -> ParserResult<Option<ControlSt
 
 fn parse_set(parser: &mut Parser) -> ParserResult<ControlStatement> {
     let is_local = consume_words(parser, "local");
-    let assignments = if consume_words(parser, "session characteristics as transaction") {
+    Ok(ControlStatement::Set { assignments: parse_assignments(parser)?, is_local, tag: "SET" })
+}
+
+/// Parses what follows `SET` or `SET LOCAL`.
+pub(super) fn parse_assignments(parser: &mut Parser) -> ParserResult<Vec<SettingAssignment>> {
+    Ok(if consume_words(parser, "session characteristics as transaction") {
         parse_transaction_modes(parser, "default_")?
     } else if consume_words(parser, "transaction") {
         parse_transaction_modes(parser, "")?
@@ -180,11 +185,10 @@ fn parse_set(parser: &mut Parser) -> ParserResult<ControlStatement> {
                 .map(|text| format!("interval '{text}{}'", if is_hours { " hour" } else { "" }));
         }
         vec![(name, value)]
-    };
-    Ok(ControlStatement::Set { assignments, is_local, tag: "SET" })
+    })
 }
 
-fn parse_setting_name(parser: &mut Parser) -> ParserResult<String> {
+pub(super) fn parse_setting_name(parser: &mut Parser) -> ParserResult<String> {
     if let Some((_, name)) = SETTING_ALIASES.iter().find(|(words, _)| consume_words(parser, words))
     {
         return Ok((*name).to_owned());

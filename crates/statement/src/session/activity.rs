@@ -42,11 +42,13 @@ impl ActivityReporter {
         principal: &Principal,
         address: IpAddr,
         settings: Arc<Settings>,
-    ) -> Self {
+        connection_limit: Option<u32>,
+    ) -> SqlResult<Self> {
         let role = if let Principal::Role(_, role) = principal { Some(*role) } else { None };
         let node_id = node.replication.get_network().get_node_id();
-        let connection = node.connections.add_connection(node_id, role, address, settings);
-        Self { node, connection, statement: None }
+        let connection =
+            node.connections.add_connection(node_id, role, address, settings, connection_limit)?;
+        Ok(Self { node, connection, statement: None })
     }
 
     /// Adds `usage`, of a query that the running statement has started, to that statement.

@@ -38,6 +38,7 @@ mod restore;
 mod retention;
 mod retry;
 mod rewrite;
+mod role_settings;
 mod roles;
 mod row_size;
 mod scan_conditions;
@@ -148,9 +149,18 @@ impl Session {
         let user = parameters.get("user").cloned().unwrap_or_default();
         let identity = format!("{user}\0{}", address.to_canonical());
         let client = Some(ClientId(hash_bytes(identity.as_bytes())));
-        let settings = Arc::new(Settings::new(user));
+        let catalog = node.replication.get_storage().get_catalog();
+        let access = catalog.get_access_control();
+        let settings = Arc::new(role_settings::build_role_settings(access, &principal, user)?);
+        let limit = role_settings::find_connection_limit(access, &principal);
         let mut session = Self {
-            activity: ActivityReporter::new(node.clone(), &principal, address, settings.clone()),
+            activity: ActivityReporter::new(
+                node.clone(),
+                &principal,
+                address,
+                settings.clone(),
+                limit,
+            )?,
             node,
             principal,
             client,

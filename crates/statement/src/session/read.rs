@@ -428,6 +428,7 @@ impl Session {
             settings: self.get_settings().get_query_settings(),
             start_time: Some(self.get_transaction_time()),
             uncommitted,
+            share: self.get_settings().get_resource_share(),
             deadline: self.snapshot.deadline,
         })
     }

@@ -57,11 +57,22 @@ impl Session {
             })?;
             tokio::task::yield_now().await;
         }
-        for RoleDump { name, can_log_in, is_superuser, password_verifier } in dump.roles {
+        for RoleDump {
+            name,
+            can_log_in,
+            is_superuser,
+            password_verifier,
+            connection_limit,
+            settings,
+        } in dump.roles
+        {
             let options = RoleOptions {
                 can_log_in: Some(can_log_in),
                 is_superuser: Some(is_superuser),
                 password: password_verifier.map(|verifier| verifier.0),
+                connection_limit: connection_limit.map(i64::from),
+                settings: settings.into_iter().map(|(name, value)| (name, Some(value))).collect(),
+                resets_all_settings: false,
             };
             self.change_access(&AccessStatement::CreateRole(name, options)).await?;
             tokio::task::yield_now().await;

@@ -5,6 +5,7 @@ use rumordb_catalog::{AccessChange, AccessControl, ChangeId, Permission, RoleId,
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::role_settings::build_attribute_changes;
 use super::token_catalog::DdlKind;
 use crate::DATABASE_NAME;
 use crate::limits::{MAX_PERMISSION_COUNT, check_complexity};
@@ -69,7 +70,7 @@ impl Session {
         role: RoleId,
         options: &RoleOptions,
     ) -> SqlResult<Vec<AccessChange>> {
-        let mut changes = Vec::new();
+        let mut changes = build_attribute_changes(access, role, options)?;
         for (permission, option) in [
             (Permission::Login(role), options.can_log_in),
             (Permission::Superuser(role), options.is_superuser),

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rumordb_execution::ResourceShare;
 use rumordb_query::{JoinStrategy, PartialAggregates, QuerySettings, ShuffleScope};
 use rumordb_sql::{TimeZone, parse_text};
+use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use crate::limits::check_complexity;
@@ -15,6 +17,8 @@ use crate::parser::parse_search_path;
 
 const MAX_SEARCH_PATH_BYTES: usize = 10_000;
 const SERVER_VERSION: &str = concat!("15.0 (rumordb ", env!("CARGO_PKG_VERSION"), ")");
+const CPU_WEIGHT: &str = "rumordb.cpu_weight";
+const MAX_MEMORY_PERCENT: &str = "rumordb.max_memory_percent";
 const MAX_STALENESS: &str = "rumordb.max_staleness";
 /// No cut is known to be more recent than 15 s, so a lower limit would fail queries without any fault.
 const MIN_STALENESS_LIMIT: Duration = Duration::from_secs(20);
@@ -29,6 +33,8 @@ enum Domain {
     Duration,
     /// 0, or a duration of at least [`MIN_STALENESS_LIMIT`].
     Staleness,
+    /// An integer from 1 to this, which only `ALTER ROLE` sets.
+    RoleInteger(u16),
     JoinStrategy,
     SearchPath,
     TimeZone,
@@ -71,8 +77,10 @@ const DEFINITIONS: &[Definition] = &[
     // No table has a row security policy.
     ("row_security", "on", Domain::Boolean, false),
     ("rumordb.combiner", "on", Domain::Boolean, false),
+    (CPU_WEIGHT, "100", Domain::RoleInteger(10_000), false),
     ("rumordb.join_strategy", "auto", Domain::JoinStrategy, false),
     ("rumordb.partial_aggregates", "on", Domain::OneOf(&["on", "off", "always"]), false),
+    (MAX_MEMORY_PERCENT, "100", Domain::RoleInteger(100), false),
     (MAX_STALENESS, "0", Domain::Staleness, false),
     ("rumordb.shuffle_scope", "auto", Domain::OneOf(&ShuffleScope::NAMES), false),
     ("rumordb.skew_handling", "on", Domain::Boolean, false),
@@ -137,13 +145,48 @@ impl Settings {
         value: Option<&str>,
         initial: &Self,
     ) -> SqlResult<()> {
-        let definition @ &(name, ..) = find_definition(name)?;
+        let definition @ &(name, _, domain, _) = find_definition(name)?;
+        if matches!(domain, Domain::RoleInteger(_)) {
+            let message = format!("parameter \"{name}\" can be changed only by ALTER ROLE");
+            return Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message));
+        }
         let value = value.map(|value| normalize_value(definition, value)).transpose()?;
         match value.or_else(|| initial.values.get(name).cloned()) {
             Some(value) => self.values.insert(name, value),
             None => self.values.remove(name),
         };
         Ok(())
+    }
+
+    /// Checks `ALTER ROLE ... SET name = value`, and returns both as `SHOW` prints them.
+    pub(crate) fn normalize_role_default(
+        name: &str,
+        value: Option<&str>,
+    ) -> SqlResult<(&'static str, Option<String>)> {
+        let definition @ &(name, ..) = find_definition(name)?;
+        if name.starts_with("transaction_") {
+            let message = format!("parameter \"{name}\" cannot be set for a role");
+            return Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message)
+                .with_hint(format!("Set default_{name} instead.")));
+        }
+        Ok((name, value.map(|value| normalize_value(definition, value)).transpose()?))
+    }
+
+    /// Applies a result of [`Self::normalize_role_default`].
+    pub(crate) fn set_role_default(&mut self, name: &str, value: &str) -> SqlResult<()> {
+        self.values.insert(Self::find_canonical_name(name)?, value.to_owned());
+        Ok(())
+    }
+
+    /// Returns the share of each node's CPU time and memory that the queries of the role have.
+    pub(crate) fn get_resource_share(&self) -> ResourceShare {
+        let find_number = |name| self.values.get(name)?.parse().ok();
+        let default = ResourceShare::default();
+        ResourceShare {
+            role_hash: hash_bytes(self.get_user().as_bytes()),
+            cpu_weight: find_number(CPU_WEIGHT).unwrap_or(default.cpu_weight),
+            memory_percent: find_number(MAX_MEMORY_PERCENT).unwrap_or(default.memory_percent),
+        }
     }
 
     /// Iterates over the name and the value of each parameter.
@@ -293,6 +336,16 @@ fn normalize_value(&(name, default, domain, _): &Definition, value: &str) -> Sql
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
         Domain::Duration | Domain::Staleness => parse_duration(&lowercase).map(format_duration),
+        Domain::RoleInteger(max) => {
+            let number = value.trim().parse().ok().filter(|number| (1..=max).contains(number));
+            let Some(number) = number else {
+                let message = format!(
+                    "parameter \"{name}\" must be an integer from 1 to {max}, not \"{value}\""
+                );
+                return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+            };
+            Some(number.to_string())
+        }
         Domain::SearchPath => {
             check_complexity(value.len(), MAX_SEARCH_PATH_BYTES, "bytes of search_path")?;
             parse_search_path(value).map(|_| value.to_owned())

@@ -225,12 +225,9 @@ mod tests {
     async fn only_a_result_whose_client_neither_reads_nor_sends_is_abandoned() {
         let (queries, past) = (RunningQueries::new(0), Instant::now() - ABANDONMENT_TIMEOUT);
         let settings = Arc::new(Settings::new("analyst".into()));
-        let connection = ConnectionRegistry::default().add_connection(
-            NodeId(0),
-            None,
-            Ipv4Addr::LOCALHOST.into(),
-            settings,
-        );
+        let connection = ConnectionRegistry::default()
+            .add_connection(NodeId(0), None, Ipv4Addr::LOCALHOST.into(), settings, None)
+            .unwrap();
         let statement = ast::Statement::Query(crate::parser::parse_query("SELECT 1").unwrap());
         let registration = queries.register_query(statement.into(), connection.clone());
         let query = registration.query.clone();

@@ -95,15 +95,28 @@ pub(super) fn get_connection_node(process_id: i32) -> NodeId {
 }
 
 impl ConnectionRegistry {
-    /// Adds a connection of `role` from `address` to `node`, which is this node.
+    /// Adds a connection of `role` from `address` to `node`, which is this node. Fails with SQLSTATE
+    /// 53300 if the role already has `connection_limit` connections here.
     pub(crate) fn add_connection(
         &self,
         node: NodeId,
         role: Option<RoleId>,
         address: IpAddr,
         settings: Arc<Settings>,
-    ) -> Arc<ConnectionState> {
+        connection_limit: Option<u32>,
+    ) -> SqlResult<Arc<ConnectionState>> {
         let mut connections = self.0.lock();
+        let role_connections =
+            connections.by_process_id.values().filter(|other| other.role == role);
+        if let Some(limit) = connection_limit
+            && role_connections.count() >= limit as usize
+        {
+            let message = format!(
+                "too many connections for role \"{}\": its CONNECTION LIMIT is {limit} for each node",
+                settings.get_user()
+            );
+            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
+        }
         let process_id = loop {
             // After a restart, a stored process id is unlikely to name another connection.
             let serial = connections.last_serial.unwrap_or_else(rand::random).wrapping_add(1);
@@ -135,7 +148,7 @@ impl ConnectionRegistry {
             connection.drain.cancel();
         }
         connections.by_process_id.insert(process_id, connection.clone());
-        connection
+        Ok(connection)
     }
 
     pub(crate) fn remove_connection(&self, process_id: i32) {
