@@ -96,9 +96,11 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Random star queries, and the cost of the scan](design/random-stars.md)
 - [Shared scans, and an overload that sustained itself](design/shared-scans.md)
 - [Selective queries, indexes and the fixed cost of a query](design/selective-queries.md)
+- [The CPU time of a dashboard query](design/dashboard-throughput.md)
 - [Windows without PARTITION BY](design/global-windows.md)
 - [Aggregates, sorts and windows over millions of keys](design/large-operators.md)
 - [Admission control and the memory limit](design/overload.md)
+- [Settings, limits and shares of roles](design/workload-isolation.md)
 - [Limits of query availability that remain](design/query-availability-limits.md)
 - [Operators for ad-hoc queries](design/adhoc-operators.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)

@@ -187,11 +187,11 @@ impl TaskEnvironment {
             None,
             base.session_id(),
             base.session_config().clone().with_extension(self.clone()),
-            // Only decoding looks up scalar functions, which are hundreds.
+            // Only decoding looks up functions, which are hundreds.
             HashMap::new(),
-            base.higher_order_functions().clone(),
-            base.aggregate_functions().clone(),
-            base.window_functions().clone(),
+            HashMap::new(),
+            HashMap::new(),
+            HashMap::new(),
             Arc::new(RuntimeEnv {
                 memory_pool: self.memory_pool.clone(),
                 ..RuntimeEnv::clone(&base.runtime_env())

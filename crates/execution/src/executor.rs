@@ -14,7 +14,7 @@ use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion_proto::physical_plan::PhysicalExtensionCodec;
 use itertools::Itertools;
-use rumordb_network::{Network, ServiceId};
+use rumordb_network::{Network, ServiceId, TrafficClass};
 use rumordb_replication::{ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{build_session_state, convert_error};
 use rumordb_storage::TableSnapshot;
@@ -29,6 +29,7 @@ use crate::codec::PlanCodec;
 use crate::protocol::*;
 use crate::query_state::{QueryRegistry, QueryState};
 use crate::runtime::{QueryRuntime, ThreadPool};
+use crate::snapshot_cache::SnapshotCache;
 use crate::spill_directory::SpillDirectory;
 use crate::suspicion::SuspectedNodes;
 use crate::{
@@ -87,13 +88,14 @@ pub struct Executor {
     pub(crate) queries: Arc<QueryRegistry>,
     /// The values that outlive queries.
     node_state: QueryState,
+    snapshots: SnapshotCache,
     pub(crate) admission: Arc<Admission>,
     pub(crate) spill_directory: Option<SpillDirectory>,
     pub(crate) exchange_spill_size: AtomicU64,
     pub(crate) suspected_nodes: SuspectedNodes,
     pub(crate) slow_nodes: Arc<relay::SlowNodes>,
     pub(crate) lookup_permits: lookup::LookupPermits,
-    /// Runs coordination, which must stay responsive while the query threads are busy.
+    /// Runs coordination beside the connections of queries. It stays responsive while the query threads are busy.
     pub(crate) network_runtime: Handle,
     pub(crate) query_runtime: QueryRuntime,
     background_runtime: ThreadPool,
@@ -121,6 +123,7 @@ impl Executor {
             let caches = caches.clone();
             rumordb_sql::set_free_size_source(move |size| caches.reclaim_memory(size));
         }
+        let network_runtime = replication.get_network().get_runtime(TrafficClass::Query).clone();
         let executor = Arc::new(Self {
             replication,
             task_context,
@@ -132,9 +135,10 @@ impl Executor {
             codec: PlanCodec::new(codecs),
             queries: QueryRegistry::new(query_runtime.get_short_handle().clone()),
             node_state: QueryState::default(),
+            snapshots: SnapshotCache::default(),
             suspected_nodes: SuspectedNodes::default(),
             slow_nodes: Arc::default(),
-            network_runtime: Handle::current(),
+            network_runtime,
             query_runtime,
             background_runtime: ThreadPool::start_background()?,
         });
@@ -201,7 +205,9 @@ impl Executor {
     ) -> SqlResult<TableSnapshot> {
         let timeout = deadline.limit_timeout(CUT_TIMEOUT);
         self.replication.catch_up_to_cut(partition, &cut.vector, timeout).await?;
-        self.replication.get_storage().read_snapshot(partition, schema, &cut.vector)
+        self.snapshots.get_or_build(partition, schema, cut, || {
+            self.replication.get_storage().read_snapshot(partition, schema, &cut.vector)
+        })
     }
 
     /// Does the same for both `cuts`, and returns the rows that only the first has.

@@ -33,6 +33,7 @@ mod relay;
 mod runtime;
 mod scan;
 pub mod scheduler;
+mod snapshot_cache;
 mod sort;
 mod spill_directory;
 mod subtask;

@@ -264,10 +264,11 @@ async fn run_read(
     read: impl FnOnce() -> SqlResult<Rows> + Send + 'static,
 ) -> SqlResult<Rows> {
     let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-    let read = executor.network_runtime.spawn_blocking(move || {
-        let _permit = permit;
-        read()
-    });
+    let read =
+        executor.get_network().get_runtime(TrafficClass::Control).spawn_blocking(move || {
+            let _permit = permit;
+            read()
+        });
     read.await.map_err(convert_join_error)?
 }
 

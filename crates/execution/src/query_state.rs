@@ -78,7 +78,7 @@ impl QueryState {
 /// The states of all queries on one node.
 pub(crate) struct QueryRegistry {
     states: Mutex<HashMap<QueryId, Arc<QueryState>>>,
-    /// Runs the lease timers and frees the values.
+    /// Frees the values.
     runtime: Handle,
 }
 
@@ -92,7 +92,8 @@ impl QueryRegistry {
         let mut states = self.states.lock();
         let state = states.entry(query).or_insert_with(|| {
             let state = Arc::new(QueryState { is_renewed: true.into(), ..QueryState::default() });
-            self.runtime.spawn(self.clone().free_state_on_expiry(query, state.clone()));
+            // The caller's runtime usually receives the release too, so neither wakes another thread.
+            tokio::spawn(self.clone().free_state_on_expiry(query, state.clone()));
             state
         });
         state.is_renewed.store(true, Ordering::Relaxed);
@@ -125,7 +126,9 @@ impl QueryRegistry {
         state.cancellation.cancel();
         self.states.lock().remove(&query);
         let values = std::mem::take(&mut *state.values.lock());
-        drop(values);
+        if !values.is_empty() {
+            self.runtime.spawn(async move { drop(values) });
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConve
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use parking_lot::Mutex;
-use rumordb_execution::{TaskEnvironment, wrap_stream};
+use rumordb_execution::{TaskEnvironment, TimeSlice, wrap_stream};
 use rumordb_segment::VECTOR_SIZE;
 use rumordb_sql::wrap_error;
 use rumordb_types::{SqlError, SqlResult};
@@ -143,6 +143,7 @@ impl ExecutionPlan for FusedScanExec {
 async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender) -> SqlResult<()> {
     let pool = task.environment.get_memory_pool();
     let mut sink = task.sink_program.create_sink(schema, pool);
+    let mut time_slice = TimeSlice::start();
     let scanning_lock = task.scanning_workers.read().await;
     while let Some(scan) = task.find_segment().await? {
         sink.start_segment(scan.count_unclaimed_vectors() * VECTOR_SIZE)?;
@@ -158,7 +159,7 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
                 // A vector has a batch for each match of its keys.
                 tokio::task::coop::consume_budget().await;
             }
-            tokio::task::yield_now().await;
+            time_slice.yield_if_expired().await;
         }
     }
     sink.finish_input()?;

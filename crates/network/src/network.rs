@@ -79,6 +79,11 @@ impl Network {
         self.state.transfer_runtime.get_or_init(|| runtime);
     }
 
+    /// Returns the runtime that serves the connections of `class`. Calls from there wake no other thread.
+    pub fn get_runtime(&self, class: TrafficClass) -> &tokio::runtime::Handle {
+        self.state.get_runtime(class)
+    }
+
     /// Sets the handler of calls to `service`. It receives the calling node and the request.
     ///
     /// Each future runs as a task of the network runtime, so it must not block. It is dropped when
@@ -136,7 +141,7 @@ impl Network {
     ) -> Result<Bytes, NetworkError> {
         self.check_payload(&request, MAX_CALL_SIZE)?;
         if node == self.state.node {
-            return self.call_local_service(service, request).await;
+            return self.call_local_service(class, service, request).await;
         }
         let peer = self.state.get_member(node)?;
         let connection = peer.get_connection(&self.state, class)?;
@@ -239,12 +244,17 @@ impl Network {
 
     async fn call_local_service(
         &self,
+        class: TrafficClass,
         service: ServiceId,
         request: Bytes,
     ) -> Result<Bytes, NetworkError> {
         let node = self.state.node;
+        // The handler of a session's call stays on the session's threads.
+        let is_main_runtime =
+            tokio::runtime::Handle::current().id() == self.get_runtime(TrafficClass::Control).id();
+        let class = if is_main_runtime { TrafficClass::Control } else { class };
         let response = self.state.services.run_call_handler(node, service, request);
-        match AbortOnDropHandle::new(self.state.spawn_task(response)).await {
+        match AbortOnDropHandle::new(self.state.spawn_class_task(class, response)).await {
             Ok(Some(result)) => result.map_err(|failure| failure.to_error(node, service)),
             Ok(None) | Err(_) => Err(NetworkError::ShutDown),
         }

@@ -139,9 +139,13 @@ impl NetworkState {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let runtime = self.transfer_runtime.get().filter(|_| class.is_transfer());
         let future = self.shutdown.clone().run_until_cancelled_owned(Box::pin(future));
-        self.tasks.spawn_on(future, runtime.unwrap_or(&self.runtime))
+        self.tasks.spawn_on(future, self.get_runtime(class))
+    }
+
+    /// Returns the runtime that serves `class`.
+    pub fn get_runtime(&self, class: TrafficClass) -> &Handle {
+        self.transfer_runtime.get().filter(|_| class.is_transfer()).unwrap_or(&self.runtime)
     }
 
     /// Applies `update` to the membership state machine, and publishes the changes that it causes.

@@ -168,6 +168,14 @@ impl PageCache {
             || self.miss_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(MISSES_PER_ADMISSION)
     }
 
+    /// Records that a read of a few values has missed, and returns whether their whole group or dictionary
+    /// should enter. One of many misses does, so a rare read loads little in vain. It takes only free capacity.
+    pub(crate) fn admit_sparse_read(&self, key: CacheKey, byte_count: usize) -> bool {
+        let entries = self.get_entries(key);
+        entries.weight() + byte_count as u64 <= entries.capacity() / 2
+            && self.miss_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(MISSES_PER_ADMISSION)
+    }
+
     pub(crate) fn remove_entry(&self, segment_id: u64, key: CacheKey) {
         self.get_entries(key).remove(&(segment_id, key));
         self.record_change(key);

@@ -108,6 +108,19 @@ impl Column {
         (has_values && self.has_integer_values()).then(|| (vector.minimum, vector.get_maximum()))
     }
 
+    /// Keeps those of `vector_indices` whose [`Self::get_vector_bounds`] overlap `low..=high`.
+    pub fn retain_vectors_in_range(&self, vector_indices: &mut Vec<usize>, low: i64, high: i64) {
+        let (vectors, row_count) = (self.get_encoding().get_vectors(), self.get_row_count());
+        vector_indices.retain(|&index| {
+            vectors.get(index).is_some_and(|vector| {
+                vector.minimum <= high
+                    && vector.get_maximum() >= low
+                    && usize::from(vector.null_count)
+                        < VECTOR_SIZE.min(row_count - index * VECTOR_SIZE)
+            })
+        });
+    }
+
     /// Returns the meaning of the offsets of one vector. None for a dictionary column, for offsets
     /// over 32 bits, and without [`Self::has_integer_values`].
     pub fn get_vector_frame(&self, vector_index: usize) -> Option<OffsetFrame> {

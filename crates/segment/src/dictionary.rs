@@ -210,7 +210,9 @@ impl Dictionary {
     /// A few entries of a large dictionary are read from their pages, without decoding all of it.
     pub(crate) fn take_values(&self, codes: &UInt32Array) -> SqlResult<ArrayRef> {
         match &self.pages {
-            DictionaryPages::Hashes(pages) if codes.len() < pages.len() => {
+            DictionaryPages::Hashes(pages)
+                if codes.len() < pages.len() && !self.prefers_cached_integers() =>
+            {
                 self.take_stored_integers(pages, codes)
             }
             DictionaryPages::Bytes(pages)
@@ -220,6 +222,15 @@ impl Dictionary {
             }
             _ => self.read_entries()?.take_values(self.column_type, codes),
         }
+    }
+
+    /// Returns whether the cache has the decoded entries of this integer dictionary, or admits them.
+    fn prefers_cached_integers(&self) -> bool {
+        let key = CacheKey::Dictionary { column_index: self.column_index };
+        self.source.cache.as_ref().is_some_and(|cache| {
+            cache.find_entry::<DictionaryEntries>(self.source.id, key).is_some()
+                || cache.admit_sparse_read(key, self.entry_count * size_of::<i64>())
+        })
     }
 
     fn take_stored_bytes(&self, pages: &[BytePage], codes: &UInt32Array) -> SqlResult<ArrayRef> {

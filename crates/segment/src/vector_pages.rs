@@ -16,7 +16,7 @@ use crate::page::PageReader;
 
 /// The number of consecutive vectors whose pages are one entry of the cache.
 const VECTORS_PER_GROUP: usize = 64;
-/// A scan uses the cache if it reads at least this fraction of a group, as a divisor.
+/// A scan is sparse if it reads less than this fraction of a group, as a divisor.
 const MIN_SCAN_DIVISOR: usize = 4;
 /// The number of groups after a missed one that are read ahead.
 const READ_AHEAD_GROUP_COUNT: usize = 2;
@@ -28,6 +28,8 @@ pub enum VectorPages {
 }
 
 pub struct GroupReader {
+    /// Whether the scan reads only a few vectors.
+    is_sparse: bool,
     /// The index of the group that was read last, and its pages unless the cache has refused them.
     last_group: Option<(usize, Option<Arc<PageGroup>>)>,
     /// The number of vectors that the scan reads after those of the groups so far, at least.
@@ -52,8 +54,9 @@ impl VectorPages {
     /// Returns the source for a scan of `vector_count` vectors of `column`.
     pub fn for_scan(column: &Column, vector_count: usize) -> Self {
         let group_size = VECTORS_PER_GROUP.min(column.get_encoding().get_vectors().len());
-        match column.get_source().cache.is_some() && vector_count * MIN_SCAN_DIVISOR >= group_size {
+        match column.get_source().cache.is_some() {
             true => Self::Cached(GroupReader {
+                is_sparse: vector_count * MIN_SCAN_DIVISOR < group_size,
                 last_group: None,
                 remaining_vector_count: vector_count,
                 read_ahead_end: 0,
@@ -107,9 +110,14 @@ impl GroupReader {
         if let Some(group) = cache.find_entry(source.id, key) {
             return Ok(Some(group));
         }
-        self.read_ahead(column, vector_index..vectors.len().min(vector_index + ahead_count));
+        let is_admitted = if self.is_sparse {
+            cache.admit_sparse_read(key, 0)
+        } else {
+            self.read_ahead(column, vector_index..vectors.len().min(vector_index + ahead_count));
+            cache.admit_column_pages()
+        };
         let read_group = || PageGroup::read_group(reader, &vectors[start..end]);
-        cache.admit_column_pages().then(|| source.get_or_load(key, read_group)).transpose()
+        is_admitted.then(|| source.get_or_load(key, read_group)).transpose()
     }
 
     fn read_ahead(&mut self, column: &Column, vector_indices: Range<usize>) {

@@ -40,7 +40,7 @@ const SLOW_PLANNING_THREAD_COUNT: usize = 256;
 /// that are used take memory.
 const PLANNING_STACK_BYTES: usize = 64 << 20;
 /// The size of the data up to which a conversion stays on the network thread.
-const INLINE_DATA_BYTES: usize = 32 << 10;
+pub(crate) const INLINE_DATA_BYTES: usize = 32 << 10;
 /// More threads would encode a result faster than a client reads it.
 const MAX_CONVERSION_THREAD_COUNT: usize = 4;
 /// The memory that the export of one backup file reserves: a row group and its encoding.

@@ -5,12 +5,16 @@
 //! all operations of a key in that replica are in the floor, the key has the same row at both cuts.
 //! Neither cut needs to precede the other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_segment::Segment;
-use rumordb_types::{PartitionId, SqlResult, TableId, TableSchema, Value, VersionVector};
+use rumordb_types::{
+    CommitId, OriginId, PartitionId, SqlResult, TableId, TableSchema, Value, VersionVector,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::Storage;
 use crate::replica::Replica;
@@ -34,6 +38,39 @@ pub struct ChangedRows {
     pub range: CutRange,
     /// Each key with its row, or with `None` if it has none at the cut.
     pub rows: Vec<(Vec<Value>, Option<Vec<Value>>)>,
+    /// The cuts of `range` within these bounds have the same `rows`.
+    pub bounds: SequenceBounds,
+}
+
+/// For each origin that has recently written a table, the sequences with which a cut holds the same
+/// of those operations as a given cut. The commits of other origins do not matter to that table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SequenceBounds(BTreeMap<OriginId, RangeInclusive<u64>>);
+
+impl SequenceBounds {
+    /// Returns whether `cut` is within the bounds.
+    pub fn contains_cut(&self, cut: &VersionVector) -> bool {
+        self.0.iter().all(|(&origin, sequences)| sequences.contains(&cut.get_sequence(origin)))
+    }
+
+    /// Removes the cuts that are outside `other`.
+    pub fn intersect_bounds(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&origin, sequences)| self.restrict_origin(origin, sequences));
+    }
+
+    /// Removes the cuts that differ from `cut` in whether they hold `commit`.
+    fn add_commit(&mut self, commit: CommitId, cut: &VersionVector) {
+        let sequences = match cut.contains_commit(commit) {
+            true => commit.sequence..=u64::MAX,
+            false => 0..=commit.sequence - 1,
+        };
+        self.restrict_origin(commit.origin, &sequences);
+    }
+
+    fn restrict_origin(&mut self, origin: OriginId, sequences: &RangeInclusive<u64>) {
+        let own = self.0.entry(origin).or_insert(0..=u64::MAX);
+        *own = *own.start().max(sequences.start())..=*own.end().min(sequences.end());
+    }
 }
 
 impl CutRange {
@@ -80,8 +117,9 @@ impl Storage {
         let replica = self.get_replica(partition)?;
         let mut range = CutRange { floor: floor.clone(), ceiling: replica.vector.clone() };
         range.floor.meet(cut);
+        let mut bounds = SequenceBounds::default();
         let Some(table) = replica.find_readable_table(schema.id, cut)? else {
-            return Ok(Some(ChangedRows { range, rows: Vec::new() }));
+            return Ok(Some(ChangedRows { range, rows: Vec::new(), bounds }));
         };
         if replica.has_expiry_changes(schema.id, &range) {
             return Ok(None);
@@ -93,7 +131,11 @@ impl Storage {
             if operation_count > max_key_count * MAX_OPERATIONS_PER_KEY {
                 return Ok(None);
             } else if !row_indices.is_empty() {
-                keys.extend(segment.read_keys(&row_indices.iter().collect_vec())?);
+                let row_indices = row_indices.iter().collect_vec();
+                keys.extend(segment.read_keys(&row_indices)?);
+                for provenance in segment.commits.read_provenances(&row_indices)? {
+                    bounds.add_commit(provenance.commit.id, cut);
+                }
             }
         }
         let keys = keys.into_iter().collect_vec();
@@ -102,7 +144,7 @@ impl Storage {
             key_count if key_count > max_key_count => return Ok(None),
             _ => self.read_rows(partition, schema, &keys, cut)?,
         };
-        Ok(Some(ChangedRows { range, rows: keys.into_iter().zip(rows).collect() }))
+        Ok(Some(ChangedRows { range, rows: keys.into_iter().zip(rows).collect(), bounds }))
     }
 
     /// Returns the number of erasures that the replica of `partition` holds in `cut`, or at all.

@@ -65,7 +65,7 @@ mod void_ddl;
 mod write_summary;
 
 pub use blocks::{BlockBuilder, build_blocks};
-pub use changed_rows::{ChangedRows, CutRange};
+pub use changed_rows::{ChangedRows, CutRange, SequenceBounds};
 pub use conflicts::archive::ARCHIVE_SCHEMA;
 pub use conflicts::forced_purges::build_forced_purge_conflicts;
 pub use conflicts::search::erased_writes::ErasureReport;

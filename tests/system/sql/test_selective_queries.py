@@ -329,3 +329,25 @@ def test_join_right_after_the_first_insert_is_planned_with_its_rows(start_cluste
     assert "estimated output: 1500 rows" in explain_query(
         connection, "SELECT * FROM numbers a, numbers b"
     )
+
+
+def test_frequent_selective_joins_are_exact_while_the_dimension_changes(start_cluster):
+    """After some dozen queries the joins use cached columns, which have more brands than a query returns."""
+    connection, generator = create_shop(start_cluster(), 400_000), random.Random(1)
+    brands = {item_id: f"brand {item_id % 9000}" for item_id in range(1, ITEM_COUNT + 1)}
+    query = "SELECT sale_id, upper(brand) FROM sales s LEFT JOIN items i USING (item_id)"
+    for step in range(400):
+        first_id = generator.randrange(40) * 9000
+        item_ids = {n: n * 7919 % (ITEM_COUNT + 50) for n in range(first_id, first_id + 8)}
+        item_id = generator.choice(list(item_ids.values()))
+        if step % 7 == 0:
+            connection.execute(f"DELETE FROM items WHERE item_id = {item_id}")
+            brands.pop(item_id, None)
+        elif step % 3 == 0:
+            brands[item_id] = generator.choice([f"new brand {step}", None])
+            connection.execute("INSERT INTO items VALUES (%s, %s, 1)", [item_id, brands[item_id]])
+        rows = fetch_rows(
+            connection, f"{query} WHERE sale_id BETWEEN {first_id} AND {first_id + 7} ORDER BY 1"
+        )
+        expected = [(n, brands.get(key) and brands[key].upper()) for n, key in item_ids.items()]
+        assert rows == expected, step

@@ -84,8 +84,7 @@ impl ScanPruner {
             if let Some((low, high)) =
                 constraint.find_integer_bounds().filter(|_| column.has_integer_values())
             {
-                let is_possible = |(min, max)| min <= high && max >= low;
-                indices.retain(|&index| column.get_vector_bounds(index).is_some_and(is_possible));
+                column.retain_vectors_in_range(&mut indices, low, high);
             } else if column.has_integer_values() {
                 let convert = |value| convert_stored_integer(column.get_type(), value);
                 let is_possible =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rumordb_types::{
     Assignment, AssignmentAction, ColumnId, Cut, Mutation, MutationBody, Operation, Value,
@@ -112,6 +112,35 @@ async fn check_random_history(node_count: u16, step_count: usize) {
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_join_is_exact_at_every_cut_of_a_random_history() {
     check_random_history(6, 25).await;
+}
+
+/// The owners hold all commits before the first query, so each response can serve other cuts. Each node
+/// commits to one table at a time, so many cuts hold the same operations of `items`.
+#[tokio::test(flavor = "multi_thread")]
+async fn shared_changes_are_exact_at_cuts_before_and_after_their_own() {
+    let (mut fixture, mut random) = (start_fixture(3).await, StdRng::seed_from_u64(7));
+    compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
+    let mut histories = vec![vec![fixture.runner.read_plan.cut.clone()]; 3];
+    for (node_index, cuts) in histories.iter_mut().enumerate() {
+        for mutation in generate_mutations(&fixture, &mut random) {
+            let token = cuts[cuts.len() - 1].clone();
+            cuts.push(fixture.cluster.commit_after(node_index, token, vec![mutation]).await);
+        }
+    }
+    let join_cuts = |cuts: Vec<&Cut>| {
+        let mut joined = Cut::default();
+        cuts.into_iter().for_each(|cut| joined.join(cut));
+        joined
+    };
+    let mut cuts = histories.iter().multi_cartesian_product().map(join_cuts).collect_vec();
+    fixture.runner.read_plan.cut = cuts[cuts.len() - 1].clone();
+    run_uncached(&fixture, QUERIES[1]).await;
+    cuts.shuffle(&mut random);
+    for cut in cuts {
+        fixture.runner.read_plan.cut = cut;
+        compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
+    }
+    fixture.cluster.shutdown().await;
 }
 
 /// The first limit takes the hashes from the blocks, and the second also evicts some of those.

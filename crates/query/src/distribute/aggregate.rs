@@ -332,10 +332,11 @@ impl Aggregation {
     /// The partial phase passes rows through once it finds that it does not reduce them.
     fn combine_rows(&self, mut input: Fragment) -> Result<Fragment> {
         let thread_count = input.get_thread_count();
+        let is_reduced = input.is_selective && thread_count == 1;
         input.split = None;
         input.map_plan(|plan| {
             let states = self.build_phase(AggregateMode::Partial, plan)?;
-            if self.group_by.is_true_no_grouping() {
+            if is_reduced || self.group_by.is_true_no_grouping() {
                 return Ok(states);
             }
             let states = split_among_threads(states, self.list_state_keys(), thread_count)?;

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::StreamExt;
+use arrow::compute::concat_batches;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use rumordb_sql::ResultColumn;
 use rumordb_types::{SqlResult, SqlState};
 
 use crate::copy::{CopyFormat, CopyInPlan};
+use crate::node::INLINE_DATA_BYTES;
+use crate::values::build_batch;
 
 /// The result of a statement, or the part of its work that needs the connection.
 pub enum Outcome {
@@ -48,6 +51,33 @@ pub enum RowSource {
 
 /// A stream of rows.
 pub type BatchStream = BoxStream<'static, SqlResult<RecordBatch>>;
+
+impl Rows {
+    /// Takes the rows of a small result that is already complete, so that no other thread has to pass them on.
+    pub(super) fn collect_small_result(self) -> SqlResult<Self> {
+        let RowSource::Stream(mut rest) = self.source else { return Ok(self) };
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        let source = loop {
+            match (byte_count <= INLINE_DATA_BYTES).then(|| rest.next().now_or_never()).flatten() {
+                Some(Some(Ok(batch))) => {
+                    byte_count += batch.get_array_memory_size();
+                    batches.push(batch);
+                }
+                Some(None) => {
+                    break RowSource::Batch(match batches.first() {
+                        Some(first) => concat_batches(first.schema_ref(), &batches)?,
+                        None => build_batch(&self.columns, &[])?,
+                    });
+                }
+                item => {
+                    let items = batches.into_iter().map(Ok).chain(item.flatten());
+                    break RowSource::Stream(stream::iter(items).chain(rest).boxed());
+                }
+            }
+        };
+        Ok(Self { source, ..self })
+    }
+}
 
 impl RowSource {
     /// Returns the batches as a stream.

@@ -67,7 +67,10 @@ impl Session {
             self.last_usage = None;
             return Ok(Outcome::Rows(Rows { columns, source, command: "SELECT" }));
         }
-        self.run_query(query, arguments, Vec::new()).await.map(Outcome::Rows)
+        self.run_query(query, arguments, Vec::new())
+            .await?
+            .collect_small_result()
+            .map(Outcome::Rows)
     }
 
     /// Starts `query`, which may name `inputs`.

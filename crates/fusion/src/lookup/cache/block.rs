@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use datafusion::execution::memory_pool::MemoryPool;
 use itertools::Itertools;
 use rumordb_kernels::{
     IntegerVector, NO_POSITION, build_bitmap, filter_bits, filter_values, list_set_bits, pack_bits,
@@ -106,6 +107,25 @@ impl EntryValues {
             matches: matches.finish(),
             columns: columns.iter().enumerate().map(concatenate_column).collect(),
         }
+    }
+
+    /// Gives each column that has interned more values than there are keys an encoding of only theirs.
+    pub fn reduce_encodings(&mut self, pool: &Arc<dyn MemoryPool>) -> SqlResult<()> {
+        for (column, values) in &mut self.columns {
+            if let Encoding::Interned(shared) = &column.encoding
+                && column.encoding.count_values() > Some(self.matches.len())
+            {
+                let array = shared.lock().0.decode_ids(values)?;
+                let encoding = Encoding::create_interned(array.data_type(), pool)?;
+                *values = encoding.encode_array(&array)?;
+                *column = Arc::new(CachedColumn {
+                    definition: column.definition.clone(),
+                    encoding,
+                    erasures: None,
+                });
+            }
+        }
+        Ok(())
     }
 
     pub fn get_byte_count(&self) -> usize {

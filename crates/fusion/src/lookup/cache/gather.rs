@@ -14,7 +14,7 @@ use rumordb_execution::{Executor, QueryId, TaskEnvironment};
 use rumordb_kernels::{IntegerVector, find_slice, get_type_bounds};
 use rumordb_network::TrafficClass;
 use rumordb_replication::ReadPlan;
-use rumordb_storage::{CutRange, Storage};
+use rumordb_storage::{CutRange, SequenceBounds, Storage};
 use rumordb_types::array::{build_array, read_value};
 use rumordb_types::hash::{hash_bytes, hash_integer, invert_integer_hash};
 use rumordb_types::{
@@ -52,6 +52,7 @@ const MIN_CHANGED_ROW_LIMIT_PER_PARTITION: usize = 256;
 const MAX_KEY_READ_COUNT: usize = 4096;
 
 /// Makes the calls of one task, relay or refresh.
+#[derive(Clone)]
 pub(super) struct RowCaller {
     pub executor: Arc<Executor>,
     pub query: QueryId,
@@ -88,9 +89,6 @@ impl RowCaller {
         request: &RowRequest,
         query: Option<QueryId>,
     ) -> SqlResult<RowResponse> {
-        if let Some(response) = self.find_gathered_changes(request) {
-            return Ok(response);
-        }
         let partitions = &self.read_plan.layout.partitions;
         if self.read_plan.layout.nodes.len()
             <= MAX_DIRECT_OWNER_COUNT * rumordb_types::layout::REPLICA_COUNT
@@ -266,7 +264,7 @@ fn read_partition(
 ) -> SqlResult<RowResponse> {
     let (cut, mut range, mut tables) = (&request.cut.vector, None::<CutRange>, Vec::new());
     let mut read_table = |TableRequest { schema, keys }: &TableRequest| -> SqlResult<_> {
-        let mut changed_rows = Vec::new();
+        let (mut changed_rows, mut bounds) = (Vec::new(), SequenceBounds::default());
         if let Some(CutRange { floor, .. }) = &request.label {
             let Some(changes) =
                 storage.read_changes(*partition, schema, floor, cut, max_row_count)?
@@ -274,6 +272,7 @@ fn read_partition(
                 return Ok(None);
             };
             range.get_or_insert_with(|| changes.range.clone()).ceiling.meet(&changes.range.ceiling);
+            bounds = changes.bounds;
             let keys = changes.rows.iter().flat_map(|(key, _)| key).collect_vec();
             let keys = IntegerVector::from_array(&build_array(get_key_type(schema)?, keys)?)?
                 .to_integers();
@@ -283,7 +282,7 @@ fn read_partition(
         }
         let requested_rows =
             read_keys(storage, *partition, schema, &keys[find_slice(keys, hash_range)], cut)?;
-        Ok(Some(TableRows::new(schema, changed_rows, requested_rows)))
+        Ok(Some(TableRows::new(schema, changed_rows, bounds, requested_rows)))
     };
     for table in &request.tables {
         match read_table(table) {

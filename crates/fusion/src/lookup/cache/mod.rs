@@ -9,7 +9,7 @@
 //! A task (`reader`) asks for the rows of `items` that may differ between that range and the query's
 //! cut, and applies them to a copy of the blocks. One node of the region (`relay`) collects those
 //! rows from the owners (`gather`) for all tasks. The task then evaluates the query's conditions on
-//! `items` (`evaluation`).
+//! `items` (`evaluation`). Queries at nearby cuts share those rows (`shared_changes`).
 //!
 //! The block of a new segment is built from the other blocks, and only the keys that none of them
 //! has are fetched (`assembly`). Background tasks (`refresh`, `backfill`) do that for all replicas of
@@ -28,6 +28,7 @@ mod evaluation;
 #[cfg(test)]
 mod fuzz_tests;
 mod gather;
+mod key_reads;
 mod protocol;
 mod reader;
 mod refresh;
@@ -36,6 +37,7 @@ mod row_reader;
 mod saved;
 mod saved_block;
 mod segment_keys;
+mod shared_changes;
 mod state;
 
 use std::sync::Arc;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_execution::{CompactCut, Executor, QueryId};
 use rumordb_network::ServiceId;
-use rumordb_storage::CutRange;
+use rumordb_storage::{CutRange, SequenceBounds};
 use rumordb_types::{
     ColumnDefinition, ColumnId, Cut, Distribution, HashRange, NodeId, OriginId, PartitionId,
     SqlResult, TableId, TableSchema, Value,
@@ -77,6 +77,8 @@ pub(super) struct TableRows {
     pub table: TableId,
     pub column_ids: Vec<ColumnId>,
     pub changed_rows: Arc<Vec<KeyedRow>>,
+    /// The cuts of the response's range that have the same `changed_rows`.
+    pub bounds: SequenceBounds,
     pub requested_rows: Vec<KeyedRow>,
 }
 
@@ -162,7 +164,14 @@ impl RowResponse {
                     .collect_vec()
             };
             let changed_rows = merge_rows(|part| &part.changed_rows);
-            Some(TableRows::new(schema, changed_rows, merge_rows(|part| &part.requested_rows)))
+            let mut bounds = SequenceBounds::default();
+            parts.iter().for_each(|part| bounds.intersect_bounds(&part.bounds));
+            Some(TableRows::new(
+                schema,
+                changed_rows,
+                bounds,
+                merge_rows(|part| &part.requested_rows),
+            ))
         };
         let tables = request.tables.iter().filter_map(merge_table).collect();
         let range = responses.into_iter().map(|response| response.range).reduce(intersect_ranges);
@@ -177,7 +186,7 @@ impl RowResponse {
     /// Encodes the tables and keys that `request` names.
     pub fn encode_response(&self, executor: &Executor, request: &RowRequest) -> EncodedResponse {
         let select_rows = |table: &TableRequest| {
-            let TableRows { table: id, column_ids, changed_rows, requested_rows } =
+            let TableRows { table: id, column_ids, changed_rows, bounds, requested_rows } =
                 self.find_table(table.schema.id)?;
             let find_row = |key| requested_rows.binary_search_by_key(key, |row| row.0).ok();
             let indices = table.keys.iter().filter_map(find_row);
@@ -185,6 +194,7 @@ impl RowResponse {
                 table: *id,
                 column_ids: column_ids.clone(),
                 changed_rows: Arc::clone(changed_rows),
+                bounds: bounds.clone(),
                 requested_rows: indices.map(|index| requested_rows[index].clone()).collect(),
             })
         };
@@ -216,10 +226,17 @@ impl TableRows {
     pub fn new(
         schema: &TableSchema,
         changed_rows: Vec<KeyedRow>,
+        bounds: SequenceBounds,
         requested_rows: Vec<KeyedRow>,
     ) -> Self {
         let column_ids = schema.columns.iter().map(|column| column.id).collect();
-        Self { table: schema.id, column_ids, changed_rows: Arc::new(changed_rows), requested_rows }
+        Self {
+            table: schema.id,
+            column_ids,
+            changed_rows: Arc::new(changed_rows),
+            bounds,
+            requested_rows,
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use super::block::{Block, CachedColumn, SegmentBlock};
 use super::bulk_changes::update_stale_blocks;
 use super::evaluation::{Evaluator, list_input_columns};
 use super::gather::{RowCaller, build_unavailable_error, prefers_key_reads};
+use super::key_reads::KeyReads;
 use super::protocol::{RowRequest, RowResponse};
 use super::segment_keys::select_visible_keys;
 use super::state::{
@@ -30,7 +31,8 @@ const MAX_SMALL_KEY_COUNT: usize = 262_144;
 const MAX_KEYS_PER_SELECTED_ROW: usize = 8;
 /// The missing blocks of a task are *large* if they have more keys together.
 const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
-/// A selective scan reads up to this many keys from their owners, instead of from blocks.
+/// A selective scan reads up to this many keys from their owners, instead of from blocks, unless
+/// such scans are frequent.
 const MAX_READ_KEY_COUNT: usize = 64;
 /// How long a query waits for the build of another, which admission control may have paused.
 const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -122,8 +124,13 @@ impl CacheReader {
                 && (is_cacheable || key_count.is_some_and(prefers_key_reads))
             {
                 // A dimension outside the node's cache has no blocks, so all its keys are read.
+                let is_frequent = || {
+                    let ids = definitions.iter().map(|column| column.id).collect();
+                    executor.get_node_state::<KeyReads>().record_use(schema.id, ids, Instant::now())
+                        && cache.has_room_for_columns(schema.id, &definitions)
+                };
                 let dimension = match is_cacheable
-                    && key_count.is_none_or(|count| count > MAX_READ_KEY_COUNT)
+                    && key_count.is_none_or(|count| count > MAX_READ_KEY_COUNT || is_frequent())
                 {
                     true => cache.open_dimension(schema),
                     false => DimensionCache::default().open_dimension(schema),
@@ -322,7 +329,7 @@ impl CacheReader {
         if request.tables.is_empty() {
             return Ok(None);
         }
-        self.caller.gather_through_relay(&request, Some(self.caller.query)).await.map(Some)
+        self.caller.gather_shared_changes(request).await.map(Some)
     }
 
     async fn build_blocks(&self, plan: &LookupPlan<'_>) -> SqlResult<NewBlocks> {
@@ -374,9 +381,22 @@ impl CacheReader {
         Block::from_rows(&rows.collect_vec(), &table.column_ids, columns)
     }
 
-    fn set_lookup_tables(&self, plan: LookupPlan, changes: Block) -> SqlResult<()> {
+    fn set_lookup_tables(&self, mut plan: LookupPlan, changes: Block) -> SqlResult<()> {
         let CachedLookup { index, lookup, key_column, columns, .. } = plan.lookup;
         let pool = self.environment.get_memory_pool();
+        let (mut columns, mut changes) = (columns.clone(), changes);
+        if let [(_, column)] = &plan.scans[..]
+            && plan.lookup.is_selective
+            && let Some(block) = plan.contents.blocks.get_mut(&column.get_block_id())
+        {
+            // The evaluator computes its expressions for every value that a column has interned.
+            block.apply_changes(&changes)?;
+            block.values.reduce_encodings(pool)?;
+            columns = block.values.columns.iter().map(|(column, _)| column.clone()).collect();
+            let ids = columns.iter().map(|column| column.definition.id).collect_vec();
+            changes = Block::from_rows(&[], &ids, &columns)?;
+        }
+        let columns = &columns;
         let evaluator =
             Evaluator::compile_lookup(lookup, *index, &plan.scans[0].0.program, columns, pool)?;
         let shared = Arc::new((evaluator, changes));

@@ -19,6 +19,7 @@ use super::block::{Block, CachedColumn};
 use super::gather::{RowCaller, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
 use super::row_reader::RefreshCut;
+use super::shared_changes::SharedChanges;
 use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
 };
@@ -89,6 +90,7 @@ pub(super) async fn refresh_periodically(executor: Weak<Executor>) {
 async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
     let cache = executor.get_node_state::<DimensionCache>();
     cache.evict_dimensions();
+    executor.get_node_state::<SharedChanges>().evict_responses();
     let (dimensions, replication) =
         (cache.list_dimensions(), Arc::clone(executor.get_replication()));
     if dimensions.is_empty() || !replication.is_ready() {

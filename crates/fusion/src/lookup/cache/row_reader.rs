@@ -14,7 +14,6 @@ use super::evaluation::list_input_columns;
 use super::gather::{RowCaller, build_unavailable_error, read_partitions};
 use super::protocol::{KeyedRow, RowRequest, RowResponse, TableRequest, TableRows, project_schema};
 use super::refresh::REFRESH_INTERVAL;
-use super::relay::includes_request;
 use crate::specification::Dimension;
 use crate::wire::build_protocol_error;
 
@@ -51,10 +50,6 @@ pub(crate) enum Audience {
 #[derive(Default)]
 pub(crate) struct RefreshCut(Mutex<Option<(Instant, Cut)>>);
 
-/// The last request for changes that a task of a query has made on this node, and its response.
-#[derive(Default)]
-struct GatheredChanges(Mutex<Option<(RowRequest, RowResponse)>>);
-
 impl RefreshCut {
     pub(super) fn record_cut(&self, cut: &Cut) {
         *self.0.lock() = Some((Instant::now(), cut.clone()));
@@ -65,19 +60,6 @@ impl RefreshCut {
         last.as_ref()
             .filter(|(time, _)| time.elapsed() < 3 * REFRESH_INTERVAL)
             .map(|(_, cut)| cut.clone())
-    }
-}
-
-impl RowCaller {
-    /// Returns the response that the query has received on this node, if it answers `request` too.
-    pub(super) fn find_gathered_changes(&self, request: &RowRequest) -> Option<RowResponse> {
-        self.environment.as_ref()?;
-        let state = self.executor.get_query_state::<GatheredChanges>(self.query);
-        let last = state.0.lock();
-        let (gathered, response) = last.as_ref()?;
-        (request.tables.iter().all(|table| table.keys.is_empty())
-            && includes_request(gathered, response, request))
-        .then(|| response.clone())
     }
 }
 
@@ -189,14 +171,10 @@ impl RowReader {
 
     /// Also asks for the changes of the blocks, so that the scan of the other segments needs no call.
     async fn gather_for_query(&self, mut request: RowRequest) -> SqlResult<RowResponse> {
-        let RowCaller { executor, query, .. } = &self.0;
-        let refresh_cut = executor.get_node_state::<RefreshCut>().find_recent_cut();
+        let refresh_cut = self.0.executor.get_node_state::<RefreshCut>().find_recent_cut();
         request
             .extend_request(refresh_cut.map(|cut| CutRange::from_cut(&cut.vector)).as_ref(), &[]);
-        let response = self.0.gather_through_relay(&request, Some(*query)).await?;
-        *executor.get_query_state::<GatheredChanges>(*query).0.lock() =
-            Some((request, response.clone()));
-        Ok(response)
+        self.0.gather_shared_changes(request).await
     }
 
     /// Answers `request` from the task's replica, which has all rows of a replicated table.

@@ -140,6 +140,23 @@ impl DimensionCache {
         Arc::clone(self.dimensions.lock().entry(schema.id).or_insert_with(create_dimension))
     }
 
+    /// Returns whether `definitions` of `table` are already cached, or at least half of the capacity is free.
+    pub fn has_room_for_columns(&self, table: TableId, definitions: &[&ColumnDefinition]) -> bool {
+        let is_cached = self
+            .find_dimension(table)
+            .map(|dimension| dimension.list_columns())
+            .is_some_and(|columns| {
+                definitions
+                    .iter()
+                    .all(|one| columns.iter().any(|column| column.definition.id == one.id))
+            });
+        is_cached || self.measure_size() < self.get_capacity() / 2
+    }
+
+    pub fn find_dimension(&self, table: TableId) -> Option<Arc<CachedDimension>> {
+        self.dimensions.lock().get(&table).cloned()
+    }
+
     pub fn remove_dimension(&self, table: TableId) {
         self.dimensions.lock().remove(&table);
     }

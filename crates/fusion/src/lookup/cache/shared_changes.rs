@@ -1,0 +1,141 @@
+//! The changed rows that a node has recently gathered, which its queries share.
+//!
+//! Nearly every query has a cut of its own, but most cuts differ only in commits of other tables than the
+//! dimension. A response names the cuts that hold the same operations of the dimension as its own, among the
+//! commits that the owners have. That is a fact about past commits, so it stays true whatever is written later.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rumordb_storage::CutRange;
+use rumordb_types::SqlResult;
+use tokio_util::sync::CancellationToken;
+
+use super::gather::{RowCaller, build_unavailable_error};
+use super::protocol::{RowRequest, RowResponse, TableRequest};
+use super::state::DimensionCache;
+
+const RETENTION_PERIOD: Duration = Duration::from_secs(2);
+const MAX_RESPONSE_COUNT: usize = 32;
+/// The most changed rows that all kept responses have together.
+const MAX_ROW_COUNT: usize = 1 << 15;
+/// How long after the start of a gather other queries wait for it, before they start their own.
+const WAIT_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The gathers of one node.
+#[derive(Default)]
+pub(super) struct SharedChanges(Mutex<Gathers>);
+
+#[derive(Default)]
+struct Gathers {
+    /// Oldest first.
+    finished: VecDeque<(Gather, RowResponse)>,
+    /// Each with a token that is cancelled at its end.
+    running: Vec<(Gather, CancellationToken)>,
+}
+
+#[derive(Clone)]
+struct Gather {
+    tables: Arc<[TableRequest]>,
+    start_time: Instant,
+}
+
+impl SharedChanges {
+    /// Forgets the responses that are too old or too many.
+    pub fn evict_responses(&self) {
+        let Gathers { finished, running } = &mut *self.0.lock();
+        running.retain(|(_, end)| !end.is_cancelled());
+        let count_rows = |(_, response): &(_, RowResponse)| -> usize {
+            response.tables.iter().map(|table| table.changed_rows.len()).sum()
+        };
+        let mut row_count: usize = finished.iter().map(count_rows).sum();
+        while let Some(oldest) = finished.front()
+            && (finished.len() > MAX_RESPONSE_COUNT
+                || row_count > MAX_ROW_COUNT
+                || oldest.0.start_time.elapsed() > RETENTION_PERIOD)
+        {
+            row_count -= count_rows(oldest);
+            finished.pop_front();
+        }
+    }
+
+    /// Returns the answer to `request` from a kept response, if there is one.
+    fn find_response(&self, request: &RowRequest) -> Option<RowResponse> {
+        let mut range = request.label.clone()?;
+        range.add_cut(&request.cut.vector);
+        let gathers = self.0.lock();
+        let (_, response) = gathers.finished.iter().rfind(|(gather, response)| {
+            has_rows_at_cut(response, request, &range) && gather.has_columns(request)
+        })?;
+        Some(RowResponse { cut: request.cut.clone(), ..response.clone() })
+    }
+
+    /// Returns the token of a running gather that may answer `request`, and how long to wait for it.
+    fn find_running_gather(&self, request: &RowRequest) -> Option<(CancellationToken, Duration)> {
+        let gathers = self.0.lock();
+        let (gather, end) = (gathers.running.iter())
+            .rfind(|(gather, end)| !end.is_cancelled() && gather.has_columns(request))?;
+        Some((end.clone(), WAIT_TIMEOUT.checked_sub(gather.start_time.elapsed())?))
+    }
+}
+
+impl Gather {
+    fn has_columns(&self, request: &RowRequest) -> bool {
+        request.tables.iter().all(|TableRequest { schema, .. }| {
+            self.tables.iter().any(|own| {
+                own.schema.id == schema.id
+                    && schema.columns.iter().all(|column| own.schema.columns.contains(column))
+            })
+        })
+    }
+}
+
+impl RowCaller {
+    /// Returns the changed rows that `request` asks for, which has no keys. The response can have further
+    /// columns, and a wider range.
+    pub(super) async fn gather_shared_changes(
+        &self,
+        mut request: RowRequest,
+    ) -> SqlResult<RowResponse> {
+        let shared = self.executor.get_node_state::<SharedChanges>();
+        if let Some(response) = shared.find_response(&request) {
+            return Ok(response);
+        } else if let Some((end, timeout)) = shared.find_running_gather(&request)
+            && tokio::time::timeout(timeout, end.cancelled()).await.is_ok()
+            && let Some(response) = shared.find_response(&request)
+        {
+            return Ok(response);
+        }
+        // The owners read whole rows in any case, so the columns of other queries cost little.
+        let cache = self.executor.get_node_state::<DimensionCache>();
+        let dimensions =
+            request.tables.iter().filter_map(|table| cache.find_dimension(table.schema.id));
+        let cached_columns =
+            dimensions.map(|dimension| dimension.build_request(&dimension.list_columns(), &[]));
+        request.extend_request(None, &Vec::from_iter(cached_columns));
+        let gather = Gather { tables: request.tables.clone().into(), start_time: Instant::now() };
+        let (caller, end) = (self.clone(), CancellationToken::new());
+        shared.0.lock().running.push((gather.clone(), end.clone()));
+        // As a task of its own, it goes on while its query is paused.
+        let task = self.executor.get_short_query_runtime().spawn(async move {
+            let _end_on_drop = end.drop_guard();
+            let response = caller.gather_through_relay(&request, Some(caller.query)).await?;
+            shared.0.lock().finished.push_back((gather, response.clone()));
+            shared.evict_responses();
+            Ok(response)
+        });
+        task.await.map_err(build_unavailable_error)?
+    }
+}
+
+/// Returns whether `response` lists all changes of the tables of `request` within `range`, with their
+/// rows at the cut of `request`.
+fn has_rows_at_cut(response: &RowResponse, request: &RowRequest, range: &CutRange) -> bool {
+    let has_rows = |table: &TableRequest| {
+        let rows = response.find_table(table.schema.id);
+        rows.is_some_and(|rows| rows.bounds.contains_cut(&request.cut.vector))
+    };
+    request.tables.iter().all(has_rows) && response.range.contains_range(range)
+}
