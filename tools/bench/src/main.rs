@@ -2,6 +2,7 @@
 
 mod driver;
 
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -31,6 +32,14 @@ enum Command {
     /// Plays stores and analysts against a cluster that holds the generated data, checks every
     /// answer, and prints a JSON report.
     Drive(Box<driver::DriverArguments>),
+    /// Prints queries of the dashboard mix, one on each line.
+    PrintDashboards {
+        #[command(flatten)]
+        dataset: DatasetArguments,
+        /// The number of queries.
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+    },
     /// Sends inserts or key lookups as fast as they are answered, and prints a JSON report.
     Saturate(driver::ClosedLoopArguments),
     /// Checks the answers in the records of drivers. They must hold every write since the load.
@@ -83,6 +92,12 @@ fn main() -> anyhow::Result<()> {
             })
         }
         Command::Drive(arguments) => driver::run_driver(*arguments),
+        Command::PrintDashboards { dataset, count } => {
+            let mix = driver::DashboardMix::new(&dataset.build_dataset()?, &[])?;
+            let mut output = std::io::stdout().lock();
+            Ok((0..count)
+                .try_for_each(|seed| writeln!(output, "{}", mix.draw_query(seed).format_sql()))?)
+        }
         Command::Saturate(arguments) => driver::run_closed_loop(arguments),
         Command::Verify { dataset, record_paths } => {
             driver::verify_records(&dataset.build_dataset()?, &record_paths)

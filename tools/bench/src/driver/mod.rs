@@ -38,6 +38,7 @@ use tokio::time::Instant;
 
 pub use self::closed_loop::{ClosedLoopArguments, run_closed_loop};
 use self::cluster::{ClientKind, Cluster, Node};
+pub use self::dashboards::DashboardMix;
 use self::record::{Record, Timing};
 use self::stores::BASKET_ROW_COUNT;
 use crate::DatasetArguments;

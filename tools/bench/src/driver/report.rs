@@ -14,12 +14,15 @@ use super::record::{Record, Timing};
 use super::resources::ResourceSample;
 use super::stores::BASKET_ROW_COUNT;
 
-/// Returns the write rate and the latency percentiles.
+/// Returns the rates and the latency percentiles.
 pub fn build_report(run: &Run, record: &Record) -> Value {
     let commits = record.baskets.iter().map(|basket| &basket.timing);
-    let end_microseconds = commits.clone().map(Timing::compute_end_microseconds).max();
-    let seconds = end_microseconds.map_or(0, |end| end - record.start_microseconds) as f64 / 1e6;
-    let row_count = record.baskets.len() as u64 * BASKET_ROW_COUNT;
+    let answered = record.queries.iter().filter(|query| query.answer.is_some());
+    let compute_rate = |timings: Vec<&Timing>, factor: u64| {
+        let end = timings.iter().map(|timing| timing.compute_end_microseconds()).max();
+        let seconds = end.map_or(0, |end| end - record.start_microseconds) as f64 / 1e6;
+        (timings.len() as u64 * factor) as f64 / seconds.max(run.arguments.seconds as f64)
+    };
     let queries = record.queries.iter().into_group_map_by(|query| query.query_name.clone());
     let summarize_queries = |summarize: fn(&[&QueryRecord]) -> Value| -> Value {
         let sorted_queries = queries.iter().sorted_by_key(|(name, _)| *name);
@@ -27,7 +30,8 @@ pub fn build_report(run: &Run, record: &Record) -> Value {
     };
     json!({
         "offered_rows_per_second": run.arguments.rows_per_second,
-        "achieved_rows_per_second": (row_count as f64 / seconds.max(run.arguments.seconds as f64)).round(),
+        "achieved_rows_per_second": compute_rate(commits.clone().collect(), BASKET_ROW_COUNT).round(),
+        "achieved_queries_per_second": (10.0 * compute_rate(answered.map(|query| &query.timing).collect(), 1)).round() / 10.0,
         "commit_milliseconds": summarize_latencies(commits),
         "resent_basket_count": record.baskets.iter().filter(|basket| basket.is_resent).count(),
         "staleness_milliseconds": summarize_latencies(&record.staleness),
