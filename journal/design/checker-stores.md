@@ -45,3 +45,6 @@ Each has 6 nodes, 6,000 rows/s and 4 stores, on 32 cores that other work kept sa
 | seed | load | acknowledged sales | faults of stores | result |
 | --- | --: | --: | --: | --- |
 | 38001 | 170 s | 22,224 | 108 | all promises held |
+
+The first workload widened an added column from `int` to `bigint`. That copies the table, and succeeded only in seed 38004, in a pause of the writes. The column was then renamed
+and dropped, so an offline store's sales were rejected, as the manual says. The workload now changes a `varchar` to `text`, which was the intention.

@@ -76,13 +76,13 @@ pub fn compress_totals(rows: Vec<Row>, compute_totals: fn(u32) -> (u64, u64)) ->
     answer
 }
 
-/// Returns the DDL statement with `index`. A store's transactions apply after each of them.
+/// Returns the DDL statement with `index`. None copies its table, which needs the writers to stop.
 pub fn format_ddl(index: usize) -> String {
     let table = ["till_lines", "till_payments"][index / 5 % 2];
     let (column, alteration) = (format!("added_{}", index / 5), format!("ALTER TABLE {table}"));
     match index % 5 {
-        0 => format!("{alteration} ADD COLUMN {column} int"),
-        1 => format!("{alteration} ALTER COLUMN {column} TYPE bigint"),
+        0 => format!("{alteration} ADD COLUMN {column} varchar(10)"),
+        1 => format!("{alteration} ALTER COLUMN {column} TYPE text"),
         2 => format!("{alteration} RENAME COLUMN {column} TO renamed_{column}"),
         3 => format!("{alteration} DROP COLUMN renamed_{column}"),
         _ => format!("ALTER PUBLICATION tills SET {PUBLICATION_TABLES}"),
