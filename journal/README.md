@@ -40,6 +40,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Which origin a commit enters](design/origins.md)
 - [Sealing a lost log](design/lost-logs.md)
 - [Adding and removing nodes](design/layout-changes.md)
+- [Suspending a failed node](design/suspension.md)
 - [When an empty catalog counts](design/bootstrap.md)
 - [One cluster clock](design/cluster-clock.md)
 - [Cuts, notices and timeouts at the start and the end of an outage](design/outage-edges.md)

@@ -108,13 +108,9 @@ pub async fn run_expiry_rounds(maintenance: Arc<Maintenance>) {
 }
 
 /// Returns whether `nodes` include more than half of the remaining nodes of the current layout.
-/// Joining nodes do not count, because either side of a network partition can add them.
 fn has_layout_majority(replication: &Replication, nodes: impl Iterator<Item = NodeId>) -> bool {
-    let view = replication.get_view();
-    let state = view.get_layout_state();
-    let layout_nodes = state.current.nodes.iter().map(|node| node.id);
-    let voters = BTreeSet::from_iter(layout_nodes.filter(|&node| !state.is_removed(node)));
-    nodes.filter(|node| voters.contains(node)).count() > voters.len() / 2
+    let nodes = BTreeSet::from_iter(nodes);
+    replication.get_view().get_layout_state().has_majority(|node| nodes.contains(&node))
 }
 
 /// Returns the time between two rounds in a cluster of `node_count` nodes.

@@ -262,6 +262,8 @@ pub struct ReplicationOptions {
     pub memory_limit: u64,
     /// Where this node's commits get their copies.
     pub mirror_placement: MirrorPlacement,
+    /// The time for which a member must be down before this node suspends it.
+    pub suspension_timeout: Duration,
 }
 
 impl ReplicationOptions {
@@ -285,6 +287,7 @@ impl Default for ReplicationOptions {
             scrub_interval: Duration::from_secs(24 * 3600),
             memory_limit: 8 << 30,
             mirror_placement: MirrorPlacement::default(),
+            suspension_timeout: Duration::from_secs(15 * 60),
         }
     }
 }

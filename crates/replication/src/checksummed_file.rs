@@ -15,6 +15,15 @@ pub(crate) fn read_value<T: DeserializeOwned>(
     file_system: &dyn FileSystem,
     name: &str,
 ) -> SqlResult<Option<T>> {
+    let encoding = read_encoding(file_system, name)?;
+    encoding.map(|encoding| decode_value(&encoding, &format!("the {name} file"))).transpose()
+}
+
+/// Returns the same without decoding it.
+pub(crate) fn read_encoding(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> SqlResult<Option<Vec<u8>>> {
     let contents = match file_system.read_file(Path::new(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
@@ -23,7 +32,7 @@ pub(crate) fn read_value<T: DeserializeOwned>(
     file_system.sync_directory(Path::new(""))?;
     match contents.split_first_chunk() {
         Some((checksum, encoded)) if *checksum == crc32fast::hash(encoded).to_le_bytes() => {
-            decode_value(encoded, &format!("the {name} file")).map(Some)
+            Ok(Some(encoded.to_vec()))
         }
         _ => {
             tracing::error!("ignoring the {name} file, whose checksum does not match");
@@ -38,7 +47,15 @@ pub(crate) fn write_value(
     name: &str,
     value: &impl Serialize,
 ) -> SqlResult<()> {
-    let encoded = encode_value(value);
-    let contents = [&crc32fast::hash(&encoded).to_le_bytes()[..], &encoded].concat();
+    write_encoding(file_system, name, &encode_value(value))
+}
+
+/// Does the same with a value that is already encoded.
+pub(crate) fn write_encoding(
+    file_system: &dyn FileSystem,
+    name: &str,
+    encoded: &[u8],
+) -> SqlResult<()> {
+    let contents = [&crc32fast::hash(encoded).to_le_bytes()[..], encoded].concat();
     Ok(file_system.replace_file(Path::new(name), &contents)?)
 }

@@ -51,8 +51,12 @@ fn write_encoding<F: Flavor>(
 
 /// Returns the encoding of `value`.
 pub fn encode_value(value: &impl Serialize) -> Bytes {
-    let Ok(buffer) =
-        write_encoding(Vec::with_capacity(measure_encoding(value)), FORMAT_VERSION, value);
+    encode_versioned_value(FORMAT_VERSION, value)
+}
+
+/// Returns the encoding of `value` in a format that has its own `version`.
+pub fn encode_versioned_value(version: u8, value: &impl Serialize) -> Bytes {
+    let Ok(buffer) = write_encoding(Vec::with_capacity(measure_encoding(value)), version, value);
     buffer.into()
 }
 
@@ -61,7 +65,8 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8], description: &str) -> Sql
     decode_versioned_value(bytes, FORMAT_VERSION, description)
 }
 
-fn decode_versioned_value<T: DeserializeOwned>(
+/// Decodes `bytes`, whose version must be at most `max_version`.
+pub fn decode_versioned_value<T: DeserializeOwned>(
     bytes: &[u8],
     max_version: u8,
     description: &str,

@@ -51,6 +51,8 @@ pub struct NodeConfig {
     /// a commit saves a round trip between regions, but a destroyed region loses its last commits. Use it
     /// if they can be sent again (`journal/design/remote-mirror.md`).
     pub mirror: Option<MirrorPlacement>,
+    /// The time for which a node must be down before its replicas are rebuilt elsewhere. The default is 15.
+    pub suspend_after_minutes: Option<f64>,
     /// The rows of a full segment. Tests lower it, so that small tables have many segments.
     pub segment_row_count: Option<NonZeroUsize>,
     /// The rows that justify one more thread or task in a stage. Tests lower it, so that small
@@ -188,6 +190,9 @@ impl NodeConfig {
                 "memory_limit_mib is {limit}, but must be at least {MIN_MEMORY_LIMIT_MIB}"
             );
         }
+        if let Some(minutes) = config.suspend_after_minutes {
+            ensure!(minutes > 0.0, "suspend_after_minutes is {minutes}, but must be above 0");
+        }
         Ok(config)
     }
 }
@@ -288,6 +293,7 @@ mod tests {
             ("thread_count", "threads", "unknown field `threads`"),
             ("thread_count = 2", "thread_count = 0", "thread_count = 0"),
             ("thread_count = 2", "mirror = \"far\"", "expected `remote` or `near`"),
+            ("thread_count = 2", "suspend_after_minutes = 0", "suspend_after_minutes is 0"),
             ("= 512", "= 1", "memory_limit_mib is 1"),
             ("name = \"a\"\n", "name = \"c\"\n", "no [[nodes]] entry"),
             ("id = 1", "id = 0", "two nodes have the id 0"),

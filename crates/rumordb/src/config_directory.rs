@@ -67,6 +67,7 @@ pub fn write_cluster_files(
             task_row_count: None,
             region_link_mbit_per_second: None,
             mirror: None,
+            suspend_after_minutes: None,
             blocked_nodes_file: None,
             nodes: members.to_vec(),
         };

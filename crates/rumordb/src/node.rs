@@ -147,6 +147,10 @@ impl ResourceBudget {
         if let Some(row_count) = config.segment_row_count {
             storage.segment_row_count = row_count.get();
         }
+        if let Some(minutes) = config.suspend_after_minutes {
+            replication.suspension_timeout =
+                Duration::try_from_secs_f64(60.0 * minutes).unwrap_or(Duration::MAX);
+        }
         replication.mirror_placement = config.mirror.unwrap_or_default();
         budget
     }

@@ -12,9 +12,23 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{REPLICA_COUNT, split_hash_space};
-use crate::{Layout, NodeDescriptor, Partition, PartitionId};
+use crate::{Layout, NodeDescriptor, NodeId, Partition, PartitionId};
 
 impl Layout {
+    /// Puts `node` in place of a replica of the partition `id`, if the layout has that: one in the same
+    /// region if possible, and of those the one on the most loaded node. [`Self::build_successor`] must follow.
+    pub fn restore_replica(&mut self, id: PartitionId, node: &NodeDescriptor) {
+        let get_rank = |&other: &NodeId| {
+            // A replica that was itself restored is not in `self.nodes`, and stays.
+            let is_nearby = self.get_node(other).map(|found| found.region == node.region);
+            (is_nearby, self.list_node_partitions(other).count())
+        };
+        let Some(partition) = self.get_partition(id) else { return };
+        if let Some(index) = partition.replicas.iter().map(get_rank).position_max() {
+            self.partitions[id.get_index()].replicas[index] = node.id;
+        }
+    }
+
     /// Returns the next layout, for `nodes`, which must not be empty. Equal arguments give equal
     /// results. The upper half of its version counts the layouts, and the lower half is a hash.
     pub fn build_successor(&self, mut nodes: Vec<NodeDescriptor>) -> Self {
@@ -175,7 +189,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::NodeId;
 
     /// Returns the fraction of all replicas of `new` that their nodes do not store in `old`.
     fn measure_moved_fraction(old: &Layout, new: &Layout) -> f64 {

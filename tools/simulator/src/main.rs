@@ -18,6 +18,7 @@ enum Command {
     /// Checks the invariants under random faults, for each seed of a range. From seed 1000000000 on,
     /// nodes are also added and removed. From seed 2000000000 on, dead nodes return with their disks.
     /// From seed 3000000000 on, the link of a region is sometimes saturated.
+    /// From seed 4000000000 on, nodes are suspended and return.
     /// In the second half of each 1000000000 seeds, the nodes also confirm frontiers for purges.
     /// From seed 9000000000 on, a run instead ends with the destruction of a region.
     Faults {

@@ -470,14 +470,20 @@ impl Replication {
 
     /// Makes `request` durable at this node. The cluster then carries it out in the background.
     pub async fn change_layout(&self, request: LayoutRequest) -> SqlResult<()> {
-        if let LayoutRequest::RemoveDeadNodes(names) = &request {
-            self.check_heartbeats_stop(names).await?;
+        match &request {
+            LayoutRequest::RemoveDeadNodes(names) => {
+                self.check_heartbeats_stop("remove", names).await?
+            }
+            LayoutRequest::SuspendNodes(names) => {
+                self.check_heartbeats_stop("suspend", names).await?
+            }
+            LayoutRequest::AddNodes(_) | LayoutRequest::DrainNodes(_) => {}
         }
         self.send_request(Request::ChangeLayout(request)).await.map(drop)
     }
 
     /// Fails if a node with one of `names` is down only as seen from this one.
-    async fn check_heartbeats_stop(&self, names: &[String]) -> SqlResult<()> {
+    async fn check_heartbeats_stop(&self, action: &str, names: &[String]) -> SqlResult<()> {
         for name in names {
             let node = self.view.load().get_layout_state().find_node(name)?;
             let is_reached_by_others = || {
@@ -492,6 +498,7 @@ impl Replication {
             wait_excluding_pauses(HEARTBEAT_EXPIRY_TIMEOUT, expiry).await;
             if is_reached_by_others() {
                 return Err(build_refusal(
+                    action,
                     name,
                     "it is up, and only its link to this node has failed",
                 )

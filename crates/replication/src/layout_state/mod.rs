@@ -1,11 +1,12 @@
 //! The members of a cluster, its layout, and the phase of the change to its next layout.
 //!
-//! An operator only adds members and raises their roles, so concurrent requests merge by union. The
-//! rest of the state is totally ordered, and the greater value wins. Every node derives the same
-//! next value, once all members have confirmed the present one (`protocol::layout_change`).
+//! An operator only adds members and raises their roles, so concurrent requests merge by union. So do
+//! suspensions. The rest of the state is totally ordered, and the greater value wins. Every node derives
+//! the same next value, once the members have confirmed the present one (`protocol::layout_change`).
 
 mod file;
 mod requests;
+mod suspension;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::requests::LayoutRequest;
 pub(crate) use self::requests::build_refusal;
+use self::suspension::Suspension;
 
 /// A node that has been added to the cluster. Its id is never used again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub struct LayoutState {
     attempt: u32,
     /// In [`LayoutPhase::Dropping`], the nodes of the previous layout.
     previous_nodes: Vec<NodeId>,
+    /// Has an entry for each member that was ever suspended.
+    suspensions: BTreeMap<NodeId, Suspension>,
 }
 
 /// The key by which the greater state wins a merge.
@@ -112,6 +116,7 @@ impl LayoutState {
             phase: LayoutPhase::Stable,
             attempt: 0,
             previous_nodes: Vec::new(),
+            suspensions: BTreeMap::new(),
         }
     }
 
@@ -140,10 +145,13 @@ impl LayoutState {
         self.get_role(node) == Some(MemberRole::Dead)
     }
 
-    /// Returns whether every request has been carried out.
+    /// Returns whether every request has been carried out, except the drains of suspended members.
     pub fn is_settled(&self) -> bool {
+        let is_final = |member: &Member| {
+            member.role == MemberRole::Active || self.is_suspended(member.descriptor.id)
+        };
         self.phase == LayoutPhase::Stable
-            && self.list_live_members().all(|member| member.role == MemberRole::Active)
+            && self.list_live_members().all(is_final)
             && self.list_drained_nodes().next().is_none()
             && self.list_target_nodes() == self.current.nodes
     }
@@ -155,6 +163,24 @@ impl LayoutState {
             (self.is_dead(*node) && self.previous_nodes.contains(node))
                 || self.list_layouts().any(|layout| layout.get_node(*node).is_some())
         })
+    }
+
+    /// Returns whether the phase waits for the confirmation of `node`. A suspended node counts only if
+    /// it still has to fill a replica of the target.
+    pub fn requires_confirmation(&self, node: NodeId) -> bool {
+        let target = self.target.as_ref().filter(|_| self.phase < LayoutPhase::Switching);
+        !self.is_removed(node)
+            && (!self.is_suspended(node)
+                || target.is_some_and(|next| next.get_node(node).is_some()))
+    }
+
+    /// Returns whether `is_counted` holds for more than half of the remaining nodes of the current layout.
+    /// Joining nodes do not count, because either side of a network partition can add them.
+    pub fn has_majority(&self, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let nodes = self.current.nodes.iter().map(|node| node.id);
+        let voters = nodes.filter(|&node| !self.is_removed(node));
+        let (counted, others): (Vec<_>, Vec<_>) = voters.partition(|&node| is_counted(node));
+        counted.len() > others.len() || others.is_empty()
     }
 
     pub(crate) fn get_role(&self, node: NodeId) -> Option<MemberRole> {
@@ -195,8 +221,15 @@ impl LayoutState {
                 self.members.insert(node, member.clone());
             }
         }
+        for (&node, suspension) in &other.suspensions {
+            if Some(suspension) > self.suspensions.get(&node) {
+                self.suspensions.insert(node, suspension.clone());
+            }
+        }
         if other.get_rank() > self.get_rank() {
-            *self = Self { members: std::mem::take(&mut self.members), ..other.clone() };
+            let members = std::mem::take(&mut self.members);
+            let suspensions = std::mem::take(&mut self.suspensions);
+            *self = Self { members, suspensions, ..other.clone() };
         }
     }
 
@@ -205,7 +238,7 @@ impl LayoutState {
         self.members.entry(node).and_modify(|member| member.role = role.max(member.role));
     }
 
-    /// Enters the next phase, because all members have confirmed this one.
+    /// Enters the next phase, because the members have confirmed this one.
     pub(crate) fn advance_phase(&mut self) {
         self.previous_nodes.clear();
         self.phase = match self.phase {
@@ -223,13 +256,13 @@ impl LayoutState {
     }
 
     /// Returns whether the members require another target. One that is already copied is replaced
-    /// only if a node of it is dead.
+    /// only if a node of it is dead or suspended.
     pub(crate) fn needs_new_target(&self) -> bool {
         let nodes = &self.target.as_ref().unwrap_or(&self.current).nodes;
         let can_change = match self.phase {
             LayoutPhase::Stable | LayoutPhase::Copying => true,
             LayoutPhase::Duplicating | LayoutPhase::Synchronizing => {
-                nodes.iter().any(|node| self.is_removed(node.id))
+                nodes.iter().any(|node| self.is_removed(node.id) || self.is_suspended(node.id))
             }
             LayoutPhase::Switching | LayoutPhase::Dropping => false,
         };
@@ -238,21 +271,21 @@ impl LayoutState {
     }
 
     pub(crate) fn choose_new_target(&mut self) {
-        self.target = Some(Arc::new(self.current.build_successor(self.list_target_nodes())));
+        self.target = Some(Arc::new(self.build_target()));
         (self.phase, self.attempt) = (LayoutPhase::Copying, self.attempt + 1);
     }
 
-    /// Returns the active members. If concurrent requests have left too few for the present number
-    /// of copies, draining members make up the difference.
+    /// Returns the active members that are not suspended. If concurrent requests have left too few for the
+    /// present number of copies, draining and then suspended nodes of the layout make up the difference.
     fn list_target_nodes(&self) -> Vec<NodeDescriptor> {
-        let list_nodes = |role| {
-            let members = self.members.values().filter(move |member| member.role == role);
-            members.map(|member| member.descriptor.clone())
-        };
-        let mut nodes: Vec<_> = list_nodes(MemberRole::Active).collect();
+        let mut nodes: Vec<_> = self.list_available_members().cloned().collect();
         let missing_count = self.count_copies().saturating_sub(nodes.len());
-        let is_current = |node: &NodeDescriptor| self.current.get_node(node.id).is_some();
-        nodes.extend(list_nodes(MemberRole::Draining).filter(is_current).take(missing_count));
+        let is_reserve = |node: &&NodeDescriptor| {
+            self.is_suspended(node.id) || self.get_role(node.id) == Some(MemberRole::Draining)
+        };
+        let reserves = self.current.nodes.iter().filter(is_reserve);
+        let reserves = reserves.sorted_by_key(|node| self.is_suspended(node.id));
+        nodes.extend(reserves.take(missing_count).cloned());
         nodes.sort();
         nodes
     }

@@ -14,6 +14,8 @@ pub enum LayoutRequest {
     DrainNodes(Vec<String>),
     /// Removes the nodes with these names at once, without their data.
     RemoveDeadNodes(Vec<String>),
+    /// Rebuilds the replicas of the nodes with these names elsewhere, until they return.
+    SuspendNodes(Vec<String>),
 }
 
 impl LayoutState {
@@ -34,6 +36,9 @@ impl LayoutState {
             }
             LayoutRequest::RemoveDeadNodes(names) => {
                 self.remove_dead_nodes(&names, is_down, is_incomplete)?
+            }
+            LayoutRequest::SuspendNodes(names) => {
+                names.iter().try_for_each(|name| self.suspend_named_node(name, &is_down))?
             }
         }
         Ok(self)
@@ -62,14 +67,30 @@ impl LayoutState {
 
     fn drain_node(&mut self, name: &str) -> SqlResult<()> {
         let node = self.find_node(name)?;
-        let active = self.members.values().filter(|member| member.role == MemberRole::Active);
+        let (drained, remaining): (Vec<_>, Vec<_>) =
+            self.list_available_members().partition(|other| other.id == node);
         let copy_count = self.count_copies();
-        if self.get_role(node) == Some(MemberRole::Active) && active.count() <= copy_count {
+        if !drained.is_empty() && remaining.len() < copy_count {
             let cause =
                 format!("fewer nodes would remain than the {copy_count} copies of each row");
-            return Err(build_refusal(name, &cause).with_hint("Add a node first."));
+            return Err(build_refusal("remove", name, &cause).with_hint("Add a node first."));
         }
         self.raise_role(node, MemberRole::Draining);
+        Ok(())
+    }
+
+    fn suspend_named_node(
+        &mut self,
+        name: &str,
+        is_down: impl Fn(NodeId) -> bool,
+    ) -> SqlResult<()> {
+        let node = self.find_node(name)?;
+        if self.is_suspended(node) {
+            return Ok(());
+        } else if let Some(cause) = self.find_suspension_obstacle(node, is_down) {
+            return Err(build_refusal("suspend", name, cause));
+        }
+        self.suspend_node(node);
         Ok(())
     }
 
@@ -88,7 +109,9 @@ impl LayoutState {
             if self.is_removed(node) {
                 continue;
             } else if !is_down(node) {
-                return Err(build_refusal(name, "it is up").with_hint("Drain it instead."));
+                return Err(
+                    build_refusal("remove", name, "it is up").with_hint("Drain it instead.")
+                );
             }
             self.raise_role(node, MemberRole::Dead);
             let is_unusable = |&other: &NodeId| self.is_removed(other) || is_incomplete(other);
@@ -104,7 +127,7 @@ impl LayoutState {
             } else {
                 continue;
             };
-            return Err(build_refusal(name, &cause)
+            return Err(build_refusal("remove", name, &cause)
                 .with_hint("Start the nodes that are down. A node can start on an empty disk."));
         }
         Ok(())
@@ -118,7 +141,7 @@ impl LayoutState {
     }
 }
 
-pub(crate) fn build_refusal(name: &str, cause: &str) -> SqlError {
-    let message = format!("cannot remove node {name}: {cause}");
+pub(crate) fn build_refusal(action: &str, name: &str, cause: &str) -> SqlError {
+    let message = format!("cannot {action} node {name}: {cause}");
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }

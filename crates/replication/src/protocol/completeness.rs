@@ -28,6 +28,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct ReportRound {
     pub number: u64,
     pub nodes: NodeSet,
+    /// The members whose suspension all of `nodes` approve (`layout_change::suspension`).
+    pub approved_suspensions: NodeSet,
 }
 
 impl ReportRound {
@@ -36,7 +38,10 @@ impl ReportRound {
         let previous = self.clone();
         match other.number.cmp(&self.number) {
             Ordering::Less => {}
-            Ordering::Equal => self.nodes.unite(&other.nodes),
+            Ordering::Equal => {
+                self.nodes.unite(&other.nodes);
+                self.approved_suspensions.intersect(&other.approved_suspensions);
+            }
             Ordering::Greater => self.clone_from(other),
         }
         *self != previous
@@ -145,4 +150,5 @@ impl Completeness {
 fn is_joining(context: &Context, node: NodeId) -> bool {
     context.topology.query_layout.get_node(node).is_none()
         && context.topology.state.get_role(node) == Some(MemberRole::Active)
+        && !context.topology.state.has_been_suspended(node)
 }

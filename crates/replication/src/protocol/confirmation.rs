@@ -184,6 +184,7 @@ impl Protocol {
     fn collect_known_commits(&self) -> VersionVector {
         let mut commits = self.gossiper.get_frontier().build_vector();
         self.replicas.list_vectors().for_each(|(_, vector)| commits.join(vector));
+        self.handovers.list_replicas().for_each(|(_, vector)| commits.join(vector));
         let log_ends = self.holders.iter().map(|(&origin, holder)| (origin, holder.held.get_end()));
         let pending_ends = self.writers.iter().flat_map(|writer| writer.list_pending_ends());
         commits.join(&log_ends.chain(pending_ends).collect());

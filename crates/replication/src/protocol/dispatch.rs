@@ -145,6 +145,7 @@ impl Protocol {
             pushers.for_each(|pusher| pusher.reset_backoffs());
         }
         self.gossiper.restart_rounds();
+        self.update_suspension_candidates();
     }
 
     /// Ends the wait for the push, forward or pull `id`, which has not reached `node`.
@@ -198,7 +199,9 @@ impl Protocol {
 
     fn build_inventory(&self, origin: OriginId) -> Inventory {
         let holder = self.holders.get(&origin);
-        let vectors = self.replicas.list_vectors();
+        let outgoing = self.handovers.list_replicas();
+        let vectors = (self.replicas.list_vectors())
+            .chain(outgoing.map(|(partition, vector)| (partition.id, vector)));
         let mut log_ranges = holder.map(|holder| holder.held.list_ranges()).unwrap_or_default();
         log_ranges.extend(self.log_offers.list_ranges(origin, self.context.now));
         Inventory {
@@ -656,6 +659,9 @@ impl Protocol {
             }
             JobResult::LayoutStored { topology, result } => {
                 self.handle_stored_layout(topology, result)
+            }
+            JobResult::DiskMeasured { spare_replica_count } => {
+                self.handle_disk_measurement(spare_replica_count)
             }
             JobResult::ClockStored => context.clocks.is_storing = false,
             JobResult::VoidDiscardFound => self.scrubber.record_read_failure(),

@@ -137,6 +137,8 @@ pub enum JobResult {
     ReplicaScrubbed { requester: NodeId, id: u64, result: ScrubResult },
     /// The state of `topology` is durable, and `result` has all stored replicas, unless it is an error.
     LayoutStored { topology: Arc<Topology>, result: SqlResult<Vec<(Partition, VersionVector)>> },
+    /// The disk can take `spare_replica_count` further replicas.
+    DiskMeasured { spare_replica_count: usize },
     /// The write of the clock file has ended, with or without success.
     ClockStored,
     /// The repair of a replica has taken a step, or has failed.

@@ -222,6 +222,11 @@ impl Frontier {
         self.iter_mut().for_each(|(_, entry)| entry.lagging = nodes.clone());
     }
 
+    /// Adds `nodes` to the lagging nodes of every entry.
+    pub(crate) fn add_lagging_nodes(&mut self, nodes: &NodeSet) {
+        self.iter_mut().for_each(|(_, entry)| Arc::make_mut(&mut entry.lagging).unite(nodes));
+    }
+
     /// Removes the nodes outside `nodes` from every entry, and returns whether there were any.
     pub(crate) fn retain_lagging_nodes(&mut self, nodes: NodeSet) -> bool {
         let filter = Entry { lagging: Arc::new(nodes), ..Entry::default() };

@@ -22,6 +22,7 @@ use super::context::Context;
 use super::frontier::{Entry, Frontier};
 use super::layout_change::LayoutProgress;
 use super::message::Gossip;
+use super::node_set::NodeSet;
 use super::topology::LayoutVersions;
 use crate::LayoutPhase;
 
@@ -39,6 +40,8 @@ const EXCHANGE_SAMPLE_SIZE: usize = 32;
 
 pub(super) struct Gossiper {
     state: Gossip,
+    /// The members whose suspension this node approves in its next report.
+    pub approved_suspensions: NodeSet,
     /// Counts the changes of the frontier.
     frontier_version: u64,
     /// The number of fingers that have received the current state, or `None` once all have.
@@ -69,6 +72,7 @@ impl Gossiper {
     pub fn new(context: &Context, frontier: Arc<Frontier>) -> Self {
         Self {
             state: Gossip { frontier, ..Gossip::default() },
+            approved_suspensions: NodeSet::default(),
             frontier_version: 1,
             informed_count: Some(0),
             next_finger: 0,
@@ -111,6 +115,8 @@ impl Gossiper {
         if !previous.is_compatible(context.topology.versions) {
             let nodes = Arc::new(context.topology.list_nodes().collect());
             Arc::make_mut(&mut self.state.frontier).set_lagging_nodes(&nodes);
+        } else if let Some(nodes) = context.topology.find_unwritten_nodes(previous) {
+            Arc::make_mut(&mut self.state.frontier).add_lagging_nodes(nodes);
         }
         self.frontier_version += 1;
     }
@@ -160,7 +166,11 @@ impl Gossiper {
         if self.state == *other {
             return;
         }
-        self.update_frontier(|frontier| frontier.merge(&other.frontier));
+        let mut other_frontier = other.frontier.clone();
+        if let Some(nodes) = context.topology.find_unwritten_nodes(other.layout.versions) {
+            Arc::make_mut(&mut other_frontier).add_lagging_nodes(nodes);
+        }
+        self.update_frontier(|frontier| frontier.merge(&other_frontier));
         let is_recovering = context.peers.states.recovering.contains(context.node);
         for (&node, &counter) in &other.recovery_counters {
             if counter > self.state.recovery_counters.get(&node).copied().unwrap_or(0) {
@@ -225,8 +235,13 @@ impl Gossiper {
             {
                 return;
             }
-            *round = ReportRound { number: round.number.saturating_add(1), ..Default::default() };
+            *round = ReportRound {
+                number: round.number.saturating_add(1),
+                nodes: NodeSet::default(),
+                approved_suspensions: self.approved_suspensions.clone(),
+            };
         }
+        round.approved_suspensions.intersect(&self.approved_suspensions);
         round.nodes.insert(context.node);
         self.reported_version = self.frontier_version;
         self.report_time = context.start_timer(REPORT_INTERVAL);

@@ -22,7 +22,7 @@
 //!
 //! Timestamps come from `cluster_clock`, which `clocks` keeps equal among the nodes.
 //!
-//! `layout_change` moves replicas when nodes are added or removed, and `log_import` and
+//! `layout_change` moves replicas when nodes are added, removed or suspended, and `log_import` and
 //! `replica_import` recover the commits of a node that returns after its removal. `confirmation` finds
 //! the frontiers at which hidden data may be destroyed.
 
@@ -110,7 +110,7 @@ use self::gossip::Gossiper;
 use self::held_ranges::HeldRanges;
 use self::lag_reports::LagReports;
 pub use self::lane::Lane;
-use self::layout_change::{Handovers, LayoutChange};
+use self::layout_change::{Handovers, LayoutChange, Suspender};
 pub use self::log_import::LogRange;
 use self::log_import::{LogExporter, LogOffers};
 use self::message::Gossip;
@@ -174,6 +174,7 @@ pub struct Protocol {
     scrubber: Scrubber,
     layout_change: LayoutChange,
     handovers: Handovers,
+    suspender: Suspender,
     clients: Clients,
     visibility: Visibility,
     confirmations: Confirmations,
@@ -236,6 +237,7 @@ impl Protocol {
             anti_entropy: AntiEntropy::new(&context, &replicas),
             layout_change: LayoutChange::new(&context.topology),
             handovers: Handovers::new(&context, &replicas, recovered.replicas),
+            suspender: Suspender::new(options.suspension_timeout),
             replicas,
             cut_waiters: CutWaiters::default(),
             gossiper,

@@ -269,7 +269,7 @@ impl OriginPublisher {
         (sequence > published).then(|| PushedCommits {
             sequence,
             timestamp: self.held.timestamp,
-            lagging: pusher.collect_lagging_nodes(sequence),
+            lagging: pusher.collect_lagging_nodes(context, sequence),
             requirements,
         })
     }
@@ -299,7 +299,7 @@ impl OriginPublisher {
             ranges: self.held.list_ranges(),
             deferred_sequences: self.held.list_deferred_sequences(end),
             push_result: pusher
-                .map(|pusher| (self.held.timestamp, pusher.collect_lagging_nodes(end))),
+                .map(|pusher| (self.held.timestamp, pusher.collect_lagging_nodes(context, end))),
         }
     }
 
@@ -324,7 +324,7 @@ impl OriginPublisher {
             entry.build_successor(
                 sequence,
                 self.held.timestamp,
-                pusher.collect_lagging_nodes(sequence),
+                pusher.collect_lagging_nodes(context, sequence),
             )
         })
     }

@@ -352,9 +352,16 @@ impl Pusher {
         })
     }
 
-    pub fn collect_lagging_nodes(&self, sequence: u64) -> NodeSet {
+    /// Returns the nodes that may lack `sequence`. An unreachable member without replicas is among them,
+    /// because it may still answer queries from those of an earlier layout.
+    pub fn collect_lagging_nodes(&self, context: &Context, sequence: u64) -> NodeSet {
+        let Context { topology, peers, .. } = context;
+        let is_absent =
+            |&node: &NodeId| peers.is_down(node) || topology.suspended_nodes.contains(node);
+        let absent_nodes = topology.nodes_without_replicas.iter().copied().filter(is_absent);
         let replicas = self.streams.values().flat_map(|stream| &stream.replicas);
-        replicas.filter(|(_, reported)| *reported < sequence).map(|(node, _)| *node).collect()
+        let lagging_replicas = replicas.filter(|(_, reported)| *reported < sequence);
+        lagging_replicas.map(|(node, _)| *node).chain(absent_nodes).collect()
     }
 }
 

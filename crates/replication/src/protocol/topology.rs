@@ -11,6 +11,7 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::node_set::NodeSet;
 use crate::codec::encode_value;
 use crate::{LayoutPhase, LayoutState, MemberRole};
 
@@ -60,6 +61,11 @@ pub struct Topology {
     /// reference, so the reference count tells when the last one has ended.
     pub(crate) query_layout: Arc<Layout>,
     pub(crate) recently_removed_nodes: BTreeSet<NodeId>,
+    pub(crate) suspended_nodes: NodeSet,
+    /// The members without a replica to which writes go.
+    pub(crate) nodes_without_replicas: Vec<NodeId>,
+    /// The nodes with a new replica of the target, while writes go there and queries do not.
+    receiving_nodes: NodeSet,
     /// Those of the layout that queries read come first.
     layout_sets: Vec<LayoutSets>,
     /// The region index of each node, by node id.
@@ -118,7 +124,14 @@ impl Topology {
         }
         let set_count = layout_sets[0].sets.len() as u64;
         let is_initial = layout.version == 1 && *state == LayoutState::new(state.current.clone());
+        let written_sets = &layout_sets[..1 + usize::from(duplicated.is_some())];
+        let members = || layout.nodes.iter().map(|node| node.id);
+        let has_no_replica =
+            |&node: &NodeId| written_sets.iter().all(|sets| sets.layout.get_node(node).is_none());
         Self {
+            suspended_nodes: members().filter(|&node| state.is_suspended(node)).collect(),
+            nodes_without_replicas: members().filter(has_no_replica).collect(),
+            receiving_nodes: collect_receiving_nodes(&state),
             digest: if is_initial { 0 } else { xxh3_64(&encode_value(&state)) },
             versions: LayoutVersions { read: read_layout.version, duplicated },
             layout: Arc::new(layout),
@@ -129,6 +142,15 @@ impl Topology {
             push_interval: Duration::from_millis((10 * set_count).clamp(200, 1000)),
             state,
         }
+    }
+
+    /// Returns the nodes with a replica to which this node writes, and one with the compatible `versions`
+    /// does not. A frontier of that node cannot list them as lagging. A suspended node can send one in any phase.
+    pub(crate) fn find_unwritten_nodes(&self, versions: LayoutVersions) -> Option<&NodeSet> {
+        let target_version = self.versions.duplicated?;
+        let is_written =
+            versions.read == target_version || versions.duplicated == Some(target_version);
+        Some(&self.receiving_nodes).filter(|nodes| !is_written && !nodes.is_empty())
     }
 
     /// Returns the set with `id`. It is empty if its layout is neither the current one nor the target.
@@ -242,4 +264,16 @@ impl Topology {
         });
         others
     }
+}
+
+fn collect_receiving_nodes(state: &LayoutState) -> NodeSet {
+    let is_receiving = matches!(state.phase, LayoutPhase::Duplicating | LayoutPhase::Synchronizing);
+    let target = state.target.as_ref().filter(|_| is_receiving);
+    let mut nodes = NodeSet::default();
+    for partition in target.into_iter().flat_map(|target| &target.partitions) {
+        let previous = state.current.get_partition(partition.id);
+        let is_new = |node: &&NodeId| previous.is_none_or(|old| !old.replicas.contains(node));
+        partition.replicas.iter().filter(is_new).for_each(|&node| nodes.insert(node));
+    }
+    nodes
 }

@@ -189,6 +189,24 @@ impl View {
         self.confirmed.contains(node)
     }
 
+    /// Returns whether the layout change waits for `node`: for its confirmation or, if it is suspended,
+    /// for a published commit that only suspended replicas of one of its partitions have.
+    pub fn is_awaited(&self, node: NodeId) -> bool {
+        if self.topology.state.requires_confirmation(node) {
+            return !self.confirmed.contains(node);
+        }
+        let Topology { layout, suspended_nodes, .. } = &*self.topology;
+        let is_missing = |lagging: &NodeSet| {
+            let has_no_copy =
+                |&other: &NodeId| lagging.contains(other) || suspended_nodes.contains(other);
+            let mut partitions = layout.list_node_partitions(node);
+            !lagging.contains(node)
+                && partitions.any(|partition| partition.replicas.iter().all(has_no_copy))
+        };
+        suspended_nodes.contains(node)
+            && self.newest.frontier.iter().any(|(_, entry)| is_missing(&entry.lagging))
+    }
+
     /// Returns the time of the cluster clock at the `monotonic` time of the state machine.
     pub fn get_cluster_time(&self, monotonic: Duration) -> HybridTimestamp {
         HybridTimestamp(self.clock.clock.get_time(monotonic))

@@ -64,6 +64,8 @@ pub enum Job {
     SetStableCut { stable: VersionVector, readable: VersionVector, irrevocable: VersionVector },
     /// Stores at which other nodes each client without a token writes.
     StoreWriters(Vec<(ClientId, NodeId)>),
+    /// Finds how many further replicas the disk can take.
+    MeasureDisk,
     /// Stores the cluster clock.
     StoreClock(StoredClock),
     /// Verifies a local replica as the `request` of `requester` says.
@@ -133,7 +135,10 @@ impl Job {
             | Self::SkipRequestedSegment
             | Self::EndRepair
             | Self::ReadValues { .. } => Role::Scrub,
-            Self::StoreLayout { .. } | Self::StoreWriters(_) | Self::StoreClock(_) => Role::Layout,
+            Self::StoreLayout { .. }
+            | Self::StoreWriters(_)
+            | Self::StoreClock(_)
+            | Self::MeasureDisk => Role::Layout,
         }
     }
 }
@@ -266,6 +271,9 @@ impl Workers {
                     report_failure("writing the clock file", result);
                     emit_result(JobResult::ClockStored);
                 }
+                Job::MeasureDisk => emit_result(JobResult::DiskMeasured {
+                    spare_replica_count: self.count_spare_replicas(),
+                }),
                 Job::StoreLayout { state, dropped } => {
                     emit_result(self.store_layout(state, &dropped))
                 }
@@ -502,6 +510,18 @@ impl Workers {
         space.is_some_and(|space| {
             space.free_byte_count < LOW_SPACE_RESERVE_COUNT * space.compute_reserve()
         })
+    }
+
+    /// Returns how many copies of the largest local replica fit before the disk space is low.
+    fn count_spare_replicas(&self) -> usize {
+        let Some(space) = self.storage.measure_usable_space() else { return usize::MAX };
+        let spare_size = (space.free_byte_count)
+            .saturating_sub(LOW_SPACE_RESERVE_COUNT * space.compute_reserve());
+        let replicas = self.storage.list_replicas().into_iter();
+        let sizes = replicas.map(|(partition, _)| self.storage.count_stored_bytes(partition.id));
+        let replica_size = sizes.max().unwrap_or(0).max(1);
+        // A replica needs further room while its pulled segments are merged.
+        (spare_size / (replica_size + replica_size / 4)) as usize
     }
 
     fn get_log(&self, lane: Lane) -> &CommitLog {

@@ -50,6 +50,14 @@ pub enum AdminCommand {
         #[command(flatten)]
         options: RemovalOptions,
     },
+    /// Rebuild the replicas of nodes that are down on the others now. The nodes can still return
+    SuspendNode {
+        #[command(flatten)]
+        location: Location,
+        /// The names of the nodes, as in system.nodes
+        #[arg(required = true, value_name = "NODE")]
+        names: Vec<String>,
+    },
     /// Remove a store and its role. Transactions that it has not forwarded stay on its disk
     RemoveStore {
         #[command(flatten)]
@@ -162,6 +170,11 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
             Ok(())
         }
         AdminCommand::RemoveNode { location, options } => remove_nodes(&location, options).await,
+        AdminCommand::SuspendNode { location, names } => {
+            AdminConnection::new(&location)?.call_procedure("suspend_node", &names).await?;
+            println!("suspended {}; `rumordb admin status` shows the progress", names.join(", "));
+            Ok(())
+        }
         AdminCommand::DiscardVoidCommits { location, names } => {
             AdminConnection::new(&location)?.call_procedure("discard_void_commits", &names).await?;
             println!("discarded the void commits of {}", names.join(", "));

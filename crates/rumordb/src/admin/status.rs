@@ -38,7 +38,8 @@ impl Status {
             row[PHASE_INDEX] == "stable"
                 && match row[ROLE_INDEX].as_str() {
                     "active" => !removed_names.contains(&row[NAME_INDEX]),
-                    "removed" | "dead" => row[PARTITION_COUNT_INDEX] == "0",
+                    "suspended" if removed_names.contains(&row[NAME_INDEX]) => false,
+                    "suspended" | "removed" | "dead" => row[PARTITION_COUNT_INDEX] == "0",
                     _ => false,
                 }
         })
@@ -51,7 +52,7 @@ impl Status {
             rows.map(|row| &row[NAME_INDEX]).collect::<Vec<_>>()
         };
         let is_layout_final = self.0.iter().all(|row| {
-            let is_member = !matches!(row[ROLE_INDEX].as_str(), "removed" | "dead");
+            let is_member = !matches!(row[ROLE_INDEX].as_str(), "suspended" | "removed" | "dead");
             row[PHASE_INDEX] == "stable" && is_member == (row[PARTITION_COUNT_INDEX] != "0")
         });
         let names = list_names("draining");

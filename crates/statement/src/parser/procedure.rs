@@ -77,6 +77,9 @@ fn match_procedure(name: &str, arguments: &[String]) -> Option<Statement> {
         ("remove_dead_node", [_, ..]) => {
             ControlStatement::ChangeLayout(LayoutRequest::RemoveDeadNodes(arguments.to_vec()))
         }
+        ("suspend_node", [_, ..]) => {
+            ControlStatement::ChangeLayout(LayoutRequest::SuspendNodes(arguments.to_vec()))
+        }
         ("discard_void_commits", [_, ..]) => {
             ControlStatement::DiscardVoidCommits(arguments.to_vec())
         }

@@ -21,6 +21,7 @@ pub async fn list_members(replication: &Replication) -> Vec<Row> {
         let count_partitions =
             |layout: &Layout| Value::Integer(layout.list_node_partitions(id).count() as i64);
         let role = match member.role {
+            _ if state.is_suspended(id) => "suspended".into(),
             MemberRole::Active if state.get_read_layout().get_node(id).is_none() => {
                 "joining".into()
             }
@@ -30,7 +31,7 @@ pub async fn list_members(replication: &Replication) -> Vec<Row> {
             LayoutPhase::Stable => {
                 matches!(member.role, MemberRole::Draining | MemberRole::Drained)
             }
-            _ => !state.is_removed(id) && !view.has_confirmed_layout(id),
+            _ => view.is_awaited(id),
         };
         let copied_fraction = health.get(&name).and_then(|health| health.copied_fraction);
         vec![

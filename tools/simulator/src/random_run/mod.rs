@@ -20,6 +20,7 @@ mod faults;
 mod layout_changes;
 mod region_loss;
 mod sessions;
+mod suspensions;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -41,6 +42,8 @@ pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SE
 pub use self::region_loss::FIRST_REGION_LOSS_SEED;
 use self::region_loss::REGION_LOSS_SIZES;
 use self::sessions::Session;
+pub use self::suspensions::FIRST_SUSPENSION_SEED;
+use self::suspensions::{SUSPENSION_SIZES, SUSPENSION_TIMEOUT};
 use crate::cached_rows::CachedTables;
 use crate::cluster::{Cluster, FailureDetector, Traffic};
 use crate::history::History;
@@ -135,11 +138,12 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     }
     let has_second_disk_fault = run.cluster.random.random_bool(0.25);
     // Rare faults last long enough for the slow timeouts of the protocol.
-    let (fault_probability, step_duration) = if run.cluster.random.random_bool(0.2) {
-        (0.04, 3 * STEP_DURATION)
-    } else {
-        (0.08, STEP_DURATION)
-    };
+    let (fault_probability, step_duration) =
+        if run.cluster.random.random_bool(0.2) || has_suspensions(seed) {
+            (0.04, 3 * STEP_DURATION)
+        } else {
+            (0.08, STEP_DURATION)
+        };
     for step in 0..STEP_COUNT {
         if has_second_disk_fault && step == STEP_COUNT / 2 {
             run.check_convergence();
@@ -153,6 +157,9 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
         }
         if run.has_layout_changes {
             run.advance_operator();
+        }
+        if has_suspensions(seed) {
+            run.advance_suspensions();
         }
         run.advance_session(step as usize % SESSION_COUNT);
         // Short steps put faults inside commits and pushes.
@@ -173,6 +180,9 @@ pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     run.check_convergence();
     if run.has_returning_nodes {
         run.check_returning_nodes();
+    }
+    if has_suspensions(seed) {
+        run.check_rebuild();
     }
     run.check_confirmations();
     run.check_last_erasure();
@@ -203,6 +213,10 @@ fn has_retention(seed: u64) -> bool {
     seed % 5 == 2
 }
 
+fn has_suspensions(seed: u64) -> bool {
+    (FIRST_SUSPENSION_SEED..FIRST_REGION_LOSS_SEED).contains(&seed)
+}
+
 /// Returns whether the run erases deleted values. Half of these runs also have retention.
 fn has_erasures(seed: u64) -> bool {
     matches!(seed % 10, 3 | 7)
@@ -213,6 +227,7 @@ impl Run {
         let has_region_loss = seed >= FIRST_REGION_LOSS_SEED;
         let (node_count, region_count) = match seed % 32 {
             _ if has_region_loss => REGION_LOSS_SIZES[seed as usize % REGION_LOSS_SIZES.len()],
+            _ if has_suspensions(seed) => SUSPENSION_SIZES[seed as usize % SUSPENSION_SIZES.len()],
             31 => LARGE_SIZES[(seed / 32) as usize % LARGE_SIZES.len()],
             _ => SMALL_SIZES[seed as usize % SMALL_SIZES.len()],
         };
@@ -222,6 +237,8 @@ impl Run {
         if has_retention(seed) || has_erasures(seed) {
             options.storage.discard_delay_microseconds = 2_000_000;
         }
+        options.replication.suspension_timeout =
+            if has_suspensions(seed) { SUSPENSION_TIMEOUT } else { Duration::MAX };
         let build_session = |index| Session::new(NodeId(index as u16 % node_count));
         Self {
             cluster: Cluster::start_with_options(node_count, region_count, seed, options),

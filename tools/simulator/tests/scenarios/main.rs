@@ -19,4 +19,5 @@ mod scale;
 mod second_copies;
 mod slow_links;
 mod support;
+mod suspensions;
 mod transactions;

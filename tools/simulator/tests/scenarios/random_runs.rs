@@ -2,7 +2,7 @@
 
 use rumordb_simulator::random_run::{
     FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_REGION_LOSS_SEED,
-    FIRST_RETURNING_NODE_SEED, FIRST_SLOW_LINK_SEED, run_seed, run_seeds,
+    FIRST_RETURNING_NODE_SEED, FIRST_SLOW_LINK_SEED, FIRST_SUSPENSION_SEED, run_seed, run_seeds,
 };
 
 #[test]
@@ -47,6 +47,16 @@ fn promises_hold_on_saturated_links() {
     let (failed_seeds, coverage) = run_seeds(FIRST_SLOW_LINK_SEED..FIRST_SLOW_LINK_SEED + 8);
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
     assert!(coverage["limited links"] > 0);
+}
+
+#[test]
+fn promises_hold_when_nodes_are_suspended() {
+    let first_seed = FIRST_SUSPENSION_SEED + FIRST_CONFIRMATION_SEED;
+    let (failed_seeds, coverage) = run_seeds(first_seed - 4..first_seed + 4);
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    for event in ["unattended rebuilds", "returns during a layout change"] {
+        assert!(coverage[event] > 0, "expected some {event}");
+    }
 }
 
 #[test]

@@ -26,8 +26,11 @@ impl Protocol {
                 for id in change.requests.drain(..) {
                     context.send_response(id, Ok(Response::Finished));
                 }
+                // The next layout may assign a replica to this node again, as after a suspension.
                 let dropped = self.handovers.advance_handovers(context);
-                if dropped.is_empty() {
+                let has_next_layout =
+                    change.needs_new_target || context.topology.state.target.is_some();
+                if dropped.is_empty() || has_next_layout {
                     return;
                 }
                 (context.topology.state.clone(), dropped)
@@ -90,5 +93,6 @@ impl Protocol {
         let pushers = self.holders.values_mut().filter_map(|holder| holder.pusher.as_mut());
         pushers.for_each(|pusher| pusher.open_streams(context, None));
         self.compared_version = 0;
+        self.update_suspension_candidates();
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Such a replica takes no more deltas. It is dropped once every node that stores any of its hashes
 //! has confirmed, for the same layout state, that it holds the replica's whole vector. A node that
-//! lacks commits pulls them from the replica first.
+//! lacks commits pulls them from the replica first. It also does during a layout change, which may wait
+//! for a commit that only a returned node has.
 //!
 //! No frontier has the void commits, and a dead node hands nothing over. So the replicas that stay
 //! hand their void commits over in the same way.
@@ -68,10 +69,10 @@ impl Handovers {
         self.handovers.iter().map(|(handover, _)| (&handover.partition, &handover.vector))
     }
 
-    /// Returns whether no handover can end in this layout. One to a dead node waits for the next.
+    /// Returns whether no handover can end in this layout. One to a dead or suspended node waits for the next.
     pub fn is_finished(&self, context: &Context) -> bool {
-        let is_removed = |&node: &NodeId| context.peers.states.removed.contains(node);
-        self.handovers.iter().all(|(_, nodes)| nodes.iter().any(is_removed))
+        let is_absent = |&node: &NodeId| !context.topology.state.requires_confirmation(node);
+        self.handovers.iter().all(|(_, nodes)| nodes.iter().any(is_absent))
     }
 
     pub fn handle_reply(&mut self, sender: NodeId, confirmed: &Handover) {
@@ -106,7 +107,7 @@ impl Handovers {
                 Handover { layout_digest: topology.digest, partition: partition.clone(), vector };
             let unconfirmed_nodes = partition.replicas.iter().filter(|&&node| {
                 node != context.node
-                    && !topology.state.is_removed(node)
+                    && topology.state.requires_confirmation(node)
                     && self.replies.get(&(node, partition.id)) != Some(&handover)
             });
             requests.extend(unconfirmed_nodes.map(|&node| (node, handover.clone())));
@@ -123,10 +124,7 @@ impl Handovers {
         &mut self,
         context: &mut Context,
     ) -> Vec<(PartitionId, VersionVector)> {
-        if self.is_empty()
-            || context.topology.state.target.is_some()
-            || !context.is_due(self.send_time)
-        {
+        if self.is_empty() || !context.is_due(self.send_time) {
             return Vec::new();
         }
         self.send_time = context.start_timer(RESEND_INTERVAL);

@@ -6,6 +6,10 @@
 //! any other reads. A node with an old disk is further behind: frontiers pass between it and the
 //! others only after it has adopted their state.
 //!
+//! No phase waits for a suspended member (`suspension`), as long as the others are a majority. Such a
+//! member can therefore write to the old layout alone in any phase, and its frontiers then count as
+//! listing the new replicas as lagging.
+//!
 //! | phase | a node confirms it when |
 //! | --- | --- |
 //! | copying | its replicas of the target hold a recent frontier |
@@ -25,6 +29,7 @@
 
 mod adoption;
 mod handover;
+mod suspension;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -35,6 +40,7 @@ use rumordb_types::{CommitId, Layout, NodeId, PartitionId, SqlError, SqlState, V
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::handover::{Handover, Handovers};
+pub(super) use self::suspension::Suspender;
 use super::context::Context;
 use super::node_set::NodeSet;
 use super::topology::LayoutVersions;
@@ -58,7 +64,7 @@ const QUERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct LayoutProgress {
     pub digest: u64,
     rank: LayoutRank,
-    versions: LayoutVersions,
+    pub versions: LayoutVersions,
     /// The members that have confirmed the state with `digest`.
     pub confirmed: NodeSet,
 }
@@ -117,6 +123,7 @@ impl Protocol {
     fn update_state(&mut self, update: impl FnOnce(&mut LayoutState)) {
         let mut state = LayoutState::clone(self.get_newest_state());
         update(&mut state);
+        state.resume_node(self.context.node);
         if state != **self.get_newest_state() {
             self.layout_change.pending = Some(Arc::new(state));
         }
@@ -159,7 +166,10 @@ impl Protocol {
         let topology = &self.context.topology;
         let other = message.get_gossip().map(|gossip| &gossip.layout);
         if let Some(other) = other.filter(|other| other.digest != topology.digest) {
-            let is_compatible = topology.versions.is_compatible(other.versions);
+            // These replies have lagging nodes outside their frontiers. Their requests are repeated.
+            let omits_replicas = topology.find_unwritten_nodes(other.versions).is_some()
+                && matches!(message, Message::ChainReply { .. } | Message::DeferralReply { .. });
+            let is_compatible = topology.versions.is_compatible(other.versions) && !omits_replicas;
             self.exchange_state(sender, topology.state.get_rank() >= other.rank);
             if !is_compatible {
                 return None;
@@ -243,6 +253,7 @@ impl Protocol {
         if self.context.topology.query_layout.nodes.len() == 1 {
             self.remove_drained_nodes(self.context.node);
         }
+        self.advance_suspensions();
         let change = &self.layout_change;
         // After a split, only another old replica can refill an old replica. If there is none, the
         // recovery ends only once the old layout is dropped.
@@ -264,13 +275,21 @@ impl Protocol {
         } else if self.is_drained() {
             return self.update_state(|state| state.raise_role(node, MemberRole::Drained));
         } else if self.layout_change.needs_new_target {
-            return self.update_state(LayoutState::choose_new_target);
+            // The attempt of a minority would override the later phase of the majority at the heal.
+            if topology.state.has_majority(|node| !self.context.peers.is_down(node)) {
+                self.update_state(LayoutState::choose_new_target);
+            }
+            return;
         }
         if !self.gossiper.get_state().layout.confirmed.contains(node) && self.is_phase_complete() {
             self.gossiper.confirm_layout(node);
         }
         let confirmed = &self.gossiper.get_state().layout.confirmed;
-        if topology.list_nodes().all(|node| confirmed.contains(node)) {
+        let is_awaited =
+            |node| !confirmed.contains(node) && topology.state.requires_confirmation(node);
+        if !topology.list_nodes().any(is_awaited)
+            && topology.state.has_majority(|node| confirmed.contains(node))
+        {
             self.update_state(LayoutState::advance_phase);
         }
     }
@@ -315,7 +334,10 @@ impl Protocol {
     /// Returns whether the commits are published that this node holds of nodes which take no more.
     fn has_published_departing_origins(&self) -> bool {
         let is_serving = |node| self.context.topology.query_layout.get_node(node).is_some();
-        let departing = self.holders.iter().filter(|(origin, _)| !is_serving(origin.get_node()));
+        // The commits of a suspended node can follow some that only its disk has.
+        let is_departing =
+            |node| !is_serving(node) && !self.context.topology.state.is_suspended(node);
+        let departing = self.holders.iter().filter(|(origin, _)| is_departing(origin.get_node()));
         let mut ends =
             departing.map(|(&origin, holder)| CommitId { origin, sequence: holder.held.get_end() });
         (is_serving(self.context.node) || self.writers.iter().all(|writer| writer.is_idle()))

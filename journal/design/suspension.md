@@ -1,0 +1,50 @@
+# Suspending a failed node
+
+## Problem
+
+No replica of a failed node was rebuilt until an operator ran `remove-node --dead`, and added nodes waited at 99% for it. On 300 machines one is
+nearly always down. That command cannot run automatically, because it voids the acknowledged writes that only the node has.
+[Membership](../../docs/internals/membership.md#suspension) describes the result.
+
+## Options
+
+The rejected options were only reasoned through, except where a figure is given.
+
+| question | option | why not |
+| --- | --- | --- |
+| What happens to the node? | An automatic `--dead` | It voids writes, ends the notice and cannot be undone. |
+| | A fourth replica outside the layout | It needs a second mechanism for placement, pushes and release. |
+| | **A counter in the layout state, which leaves the node out of layouts and phases** | |
+| Who decides? | Any node whose timer has ended | With one failed link, that node suspends its peer every 15 minutes. It also cannot know whether the receivers have disk space, and a full disk forces purges. |
+| | A receiver cancels a rebuild that does not fit | The change that undoes it waits for the node that is down. |
+| | **Each report round carries the intersection of its nodes' approvals** | It costs one byte in each gossip message. |
+| Where does a returned node go? | Wherever the load is lowest | In a model of 300 nodes, 100 replica sets became 210 after 300 failures, and the node copies everything. |
+| | To a stored layout without suspensions | A node that is added meanwhile would be rebalanced twice. |
+| | **To the partitions that were recorded with its counter** | After 100 failures, of which three overlap, there are 100 sets. |
+| How does a frontier show that the node lacks a commit? | `is_on_every_node` is false during any suspension | Each reader of lagging sets needs that rule, and after a restart it is also false for old commits. |
+| | **Entries list the node as lagging, as before its suspension** | |
+
+The record of partitions merges with the counter. In the totally ordered part of the state, two nodes with different members would derive
+different states of equal rank, which never converge.
+
+## What failed
+
+**Retiring origins without the suspended node.** I first let the bases advance without it, so that messages stay small during a long suspension. Three of the first 40
+seeds then failed: a session moved to the suspended node, which was still cut off, with a token whose base that node lacked. Its write would be refused because of a network
+partition. So retirement still waits for every member, as purges do, and a frontier grows by one entry for each restart until the node returns or is removed.
+
+**Naming the node with the only copy.** `status` first named a suspended node only if both other replicas lacked a commit. That missed two suspended nodes which share it.
+
+## Results
+
+`rumordb-simulator faults` suspends nodes from seed 4000000000 on, by the timer and by request, and ends their outages in every phase. Each run then cuts one node off, which keeps
+writing, and requires a rebuild within 60 s. The 120 seeds from 4500000000 had 103 such rebuilds, 194 returns during a change and 781 finished changes.
+
+A node that returns with its disk fetches no delta if nothing was written meanwhile. The duration of a rebuild at full size was not measured. At the limit of 32 MiB/s, a replica of
+15 GB takes 8 minutes, and three nodes copy one each.
+
+## What remains
+
+- A returning node refuses clients until it is in the layout again. It could serve from its old replicas, but those get no pushes.
+- If it returns between `duplicating` and `dropping` of its own rebuild, it drops its replicas and copies them again.
+- The seal of a lost log needs every member. So while one node is suspended, the removal of a dead one with a gap in its mirrored commits stays in `switching`.
