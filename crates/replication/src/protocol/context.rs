@@ -115,6 +115,13 @@ impl Context {
         deadline
     }
 
+    /// Returns the next multiple of `period`, at which the state machine wakes. The repeated requests of
+    /// many origins thus share one pass over all origins, and one message.
+    pub fn start_aligned_timer(&mut self, period: Duration) -> Duration {
+        let phase = Duration::from_nanos((self.now.as_nanos() % period.as_nanos()) as u64);
+        self.start_timer(period - phase)
+    }
+
     /// Returns an id for a request. It is random, so a reply to an earlier boot matches nothing.
     pub fn generate_id(&mut self) -> u64 {
         self.random.random()

@@ -12,8 +12,8 @@ use super::log_import::TRANSFER_WEIGHT;
 use super::message::PushReply;
 use super::sealing::Inventory;
 use super::{
-    Access, ApplyTicket, Event, JobResult, Lane, LogTicket, Message, Protocol, PullRequest,
-    Request, RequestId, Response,
+    Access, ApplyTicket, Event, JobResult, Lane, LogRange, LogTicket, Message, Protocol,
+    PullRequest, Request, RequestId, Response,
 };
 use crate::MirrorPlacement;
 use crate::batch::Batch;
@@ -185,10 +185,7 @@ impl Protocol {
                 self.sealer.handle_reply(sender, id, origin, inventory);
                 return None;
             }
-            Message::FrontierRequest(CommitId { origin, sequence })
-            | Message::OriginRequest { origin, to: sequence, .. } => {
-                self.check_for_lost_log(CommitId { origin, sequence })
-            }
+            Message::FrontierRequest(commit) => self.check_for_lost_log(commit),
             Message::Demand { origin, after, is_repair: true, .. } => {
                 self.check_for_lost_log(CommitId { origin, sequence: after.saturating_add(1) })
             }
@@ -276,28 +273,38 @@ impl Protocol {
                     writer.get_remote_mirror().handle_probe_reply(context, sender);
                 }
             }
-            Message::OriginRequest { origin, from, to } => {
-                let from = from.max(self.checkpointer.release.get_vector().get_sequence(origin));
-                let holder = self.holders.get(&origin);
-                let end = holder.map_or(from, |holder| holder.held.find_contiguous_end(from));
-                let is_pushing = origin.get_node() == self.context.node
-                    && (end >= to || self.context.is_open_origin(origin))
-                    && holder.is_none_or(|holder| holder.unreadable_sequence <= from);
-                if !is_pushing {
-                    let released = self.checkpointer.release.get_vector();
-                    self.takeovers.add_mirror((origin, sender), from..to, released);
-                }
-                self.context
-                    .send_control_message(sender, Message::OriginReply { origin, is_pushing });
+            Message::OriginRequests(ranges) => {
+                let answer_request =
+                    |range: LogRange| (range.origin, self.answer_origin_request(sender, range));
+                let replies = ranges.into_iter().map(answer_request).collect();
+                self.context.send_control_message(sender, Message::OriginReplies(replies));
             }
-            Message::OriginReply { origin, is_pushing } => {
-                self.holders
-                    .entry(origin)
-                    .and_modify(|holder| holder.handle_origin_reply(context, is_pushing));
+            Message::OriginReplies(replies) => {
+                for (origin, is_pushing) in replies {
+                    self.holders
+                        .entry(origin)
+                        .and_modify(|holder| holder.handle_origin_reply(context, is_pushing));
+                }
             }
             other => return Some(other),
         }
         None
+    }
+
+    /// Returns whether this node pushes `range`, of which `mirror` has a copy.
+    fn answer_origin_request(&mut self, mirror: NodeId, range: LogRange) -> bool {
+        let LogRange { origin, from, to } = range;
+        self.check_for_lost_log(CommitId { origin, sequence: to });
+        let released = self.checkpointer.release.get_vector();
+        let (from, holder) = (from.max(released.get_sequence(origin)), self.holders.get(&origin));
+        let end = holder.map_or(from, |holder| holder.held.find_contiguous_end(from));
+        let is_pushing = origin.get_node() == self.context.node
+            && (end >= to || self.context.is_open_origin(origin))
+            && holder.is_none_or(|holder| holder.unreadable_sequence <= from);
+        if !is_pushing {
+            self.takeovers.add_mirror((origin, mirror), from..to, released);
+        }
+        is_pushing
     }
 
     /// Stores a batch that this node has fetched or imported, as its mirror.

@@ -40,10 +40,10 @@ pub enum Message {
     Probe,
     /// The sender has written its log.
     ProbeReply,
-    /// Asks an origin's node whether it pushes the commits in `(from, to]` itself.
-    OriginRequest { origin: OriginId, from: u64, to: u64 },
-    /// The sender does, or does not, push `origin`.
-    OriginReply { origin: OriginId, is_pushing: bool },
+    /// Asks the node of origins whether it pushes these ranges itself.
+    OriginRequests(Vec<LogRange>),
+    /// Whether the sender pushes each origin.
+    OriginReplies(Vec<(OriginId, bool)>),
 
     /// Asks a replica to apply deltas and to forward them to the rest of its set.
     Pushes(Vec<Push>),

@@ -16,7 +16,7 @@ use super::deferrals::HeldCommits;
 use super::frontier::{Entry, Frontier};
 use super::held_ranges::{DeferredRun, HeldRanges};
 use super::pusher::{Pusher, RoundUrgency};
-use super::{Lane, Message, SetId};
+use super::{Lane, LogRange, Message, SetId};
 use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
 
 const ORIGIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -163,10 +163,13 @@ impl OriginPublisher {
             self.pusher.get_or_insert_with(|| Pusher::new(context, origin, false));
         }
         if context.is_due(self.request_time) {
-            self.request_time = context.start_timer(compute_stall_timeout(context));
+            self.request_time = context.start_aligned_timer(compute_stall_timeout(context));
             self.takeover_time = Some(context.start_timer(ORIGIN_REQUEST_TIMEOUT));
             let (node, to) = (context.topology.find_origin_owner(origin), self.held.get_end());
-            context.send_control_message(node, Message::OriginRequest { origin, from, to });
+            context.send_control_message(
+                node,
+                Message::OriginRequests(vec![LogRange { origin, from, to }]),
+            );
         }
     }
 

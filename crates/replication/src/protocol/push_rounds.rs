@@ -41,11 +41,14 @@ impl Protocol {
     }
 }
 
-/// Merges the small pushes among `actions` that have the same receiver, and likewise the replies.
+/// Merges the small pushes among `actions` that have the same receiver, and likewise the replies, and the
+/// requests of mirrors. Each restart during a network partition adds origins that keep sending those.
 pub(super) fn merge_pushes(actions: Vec<Action>) -> Vec<Action> {
     let (mut merged, mut last_indices) = (Vec::with_capacity(actions.len()), HashMap::new());
     for mut action in actions {
-        if let Action::Send(node, TrafficClass::Delta, message) = &mut action {
+        if let Action::Send(node, TrafficClass::Delta | TrafficClass::Control, message) =
+            &mut action
+        {
             let key = (*node, std::mem::discriminant(message));
             if let Some(Action::Send(_, _, earlier)) =
                 last_indices.get(&key).map(|&index: &usize| &mut merged[index])
@@ -74,6 +77,7 @@ fn append_message(earlier: &mut Message, later: &mut Message) -> bool {
             earlier.append(later)
         }
         (Message::PushReplies(earlier), Message::PushReplies(later)) => earlier.append(later),
+        (Message::OriginRequests(earlier), Message::OriginRequests(later)) => earlier.append(later),
         _ => return false,
     }
     true

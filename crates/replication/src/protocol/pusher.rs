@@ -304,7 +304,7 @@ impl Pusher {
 
     pub fn handle_reply(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         set: SetId,
         id: u64,
         sequences: &[(NodeId, u64)],
@@ -320,7 +320,10 @@ impl Pusher {
             return;
         }
         let reported = stream.record_sequences(context, sequences);
-        stream.verification_time = context.now + VERIFICATION_INTERVAL;
+        stream.verification_time = match to {
+            Some(_) => context.now + VERIFICATION_INTERVAL,
+            None => context.start_aligned_timer(VERIFICATION_INTERVAL),
+        };
         if to.map_or(Some(reported) <= stream.position, |to| reported < to) {
             // If only a lagging replica has replied, no write waits for its backlog.
             stream.is_reconciling |= Some(reported) < stream.position;
