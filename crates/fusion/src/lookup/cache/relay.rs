@@ -3,6 +3,9 @@
 //! The tasks of a query need the same changes, so their relay gathers them once. Refreshes have no
 //! cut of their own: their relay waits for a batch of them, and chooses one cut for all. So the
 //! nodes of a region have equal labels.
+//!
+//! A shared gather starts at the oldest label, since which the changes may be too many to list. The
+//! requests with newer labels then get another gather, so that only the old label's blocks become stale.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +32,10 @@ const BATCH_WINDOW: Duration = Duration::from_millis(40);
 
 type SharedResult = SqlResult<Arc<RowResponse>>;
 
-type BatchResult = Shared<BoxFuture<'static, SharedResult>>;
+/// The union of the requests of a batch, and its response.
+type GatheredBatch = Arc<(RowRequest, Arc<RowResponse>)>;
+
+type BatchResult = Shared<BoxFuture<'static, SqlResult<GatheredBatch>>>;
 
 /// What this node has gathered for the tasks of one query.
 #[derive(Default)]
@@ -74,7 +80,7 @@ async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<En
             sender.call_owners(&groups).await?.into()
         }
         Role::QueryRelay(query) => relay_query(&executor, query, &request).await?,
-        Role::RefreshRelay => join_refresh_batch(&executor, &request).await?,
+        Role::RefreshRelay => relay_refresh(&executor, &request).await?,
     };
     Ok(response.encode_response(&executor, &request))
 }
@@ -88,10 +94,10 @@ async fn relay_query(
     let mut last_gather = relay.last_gather.subscribe();
     let is_sufficient = |gather: &Option<(RowRequest, SharedResult)>| {
         gather.as_ref().is_some_and(|(gathered, result)| {
-            result
-                .as_ref()
-                .ok()
-                .is_none_or(|response| includes_request(gathered, response, request))
+            result.as_ref().ok().is_none_or(|response| {
+                includes_request(gathered, response, request)
+                    && !lacks_changes_of_newer_label(gathered, response, request)
+            })
         })
     };
     // A node with an old label needs a further gather, for which the other tasks do not wait.
@@ -104,6 +110,7 @@ async fn relay_query(
     };
     let mut union = request.clone();
     match &*relay.last_gather.borrow() {
+        Some((gathered, Ok(response))) if response.tables.len() < gathered.tables.len() => {}
         Some((gathered, _)) => union.extend_request(gathered.label.as_ref(), &gathered.tables),
         // The other tasks' nodes can be one refresh behind that of the first.
         None => union
@@ -114,9 +121,25 @@ async fn relay_query(
         ..executor.get_replication().choose_stable_cut(&request.cut)
     };
     let caller = RowCaller { executor: Arc::clone(executor), query, read_plan, environment: None };
-    let result = caller.gather_rows(&union).await.map(Arc::new);
+    let mut result = caller.gather_rows(&union).await.map(Arc::new);
+    if result.as_ref().is_ok_and(|response| lacks_changes_of_newer_label(&union, response, request))
+    {
+        union = request.clone();
+        result = caller.gather_rows(&union).await.map(Arc::new);
+    }
     relay.last_gather.send_replace(Some((union, result.clone())));
     result
+}
+
+/// Returns whether the `response` to `gathered` lacks a table of `request`, whose label is newer.
+fn lacks_changes_of_newer_label(
+    gathered: &RowRequest,
+    response: &RowResponse,
+    request: &RowRequest,
+) -> bool {
+    let labels = request.label.as_ref().zip(gathered.label.as_ref());
+    request.tables.iter().any(|table| response.find_table(table.schema.id).is_none())
+        && labels.is_some_and(|(label, gathered_label)| !gathered_label.floor.covers(&label.floor))
 }
 
 /// Returns whether a gather for `request` would add nothing to the `response` to `gathered`.
@@ -138,6 +161,17 @@ pub(super) fn includes_request(
         })
 }
 
+async fn relay_refresh(executor: &Arc<Executor>, request: &RowRequest) -> SharedResult {
+    let (batch, response) = &*join_refresh_batch(executor, request).await?;
+    if !lacks_changes_of_newer_label(batch, response, request) {
+        return Ok(Arc::clone(response));
+    }
+    let mut request = RowRequest { cut: batch.cut.clone(), ..request.clone() };
+    request.label.iter_mut().for_each(|label| label.ceiling = batch.cut.vector.clone());
+    let repeated = relay_query(executor, QueryId::from_cut(&batch.cut), &request).await?;
+    Ok(Arc::new(RowResponse { query: response.query, ..RowResponse::clone(&repeated) }))
+}
+
 fn join_refresh_batch(executor: &Arc<Executor>, request: &RowRequest) -> BatchResult {
     let relay = executor.get_node_state::<RefreshRelay>();
     let mut batch = relay.batch.lock();
@@ -152,7 +186,7 @@ fn join_refresh_batch(executor: &Arc<Executor>, request: &RowRequest) -> BatchRe
     result.clone()
 }
 
-async fn gather_refresh_batch(executor: Arc<Executor>) -> SharedResult {
+async fn gather_refresh_batch(executor: Arc<Executor>) -> SqlResult<GatheredBatch> {
     let relay = executor.get_node_state::<RefreshRelay>();
     let mut last_end_time = relay.last_end_time.lock().await;
     // A node that has missed a batch waits for the next, and is then in step with the others.
@@ -168,5 +202,53 @@ async fn gather_refresh_batch(executor: Arc<Executor>) -> SharedResult {
         RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
     let response = caller.gather_rows(&request).await;
     *last_end_time = Some(Instant::now());
-    Ok(Arc::new(RowResponse { query: Some(caller.query), ..response? }))
+    Ok(Arc::new((request, Arc::new(RowResponse { query: Some(caller.query), ..response? }))))
+}
+
+#[cfg(test)]
+mod tests {
+    use rumordb_execution::ExecutorOptions;
+    use rumordb_replication::testing::TestCluster;
+    use rumordb_replication::testing::table::{SCHEMA, build_insertion};
+    use rumordb_storage::CutRange;
+
+    use super::super::protocol::{TableRequest, project_schema};
+    use super::*;
+
+    /// Returns the number of changed rows, unless they were too many.
+    fn count_changes(result: SharedResult) -> Option<usize> {
+        result.unwrap().find_table(SCHEMA.id).map(|rows| rows.changed_rows.len())
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_old_label_does_not_cost_the_other_nodes_their_changes() {
+        let cluster = TestCluster::start(1, 1).await;
+        let node = cluster.list_nodes().remove(0);
+        let executor = Executor::start(node, ExecutorOptions::default(), Vec::new()).unwrap();
+        start_row_service(&executor);
+        let mut cuts = vec![Cut::default()];
+        for keys in [0..1, 1..40_000, 40_000..40_005] {
+            let mut cut = cluster.commit_visibly(vec![build_insertion(keys, 0)]).await;
+            cut.join(&cuts[cuts.len() - 1]);
+            cuts.push(cut);
+        }
+        let [old_request, new_request] = [&cuts[1], &cuts[2]].map(|label| {
+            let mut request = RowRequest { cut: cuts[3].clone(), label: None, tables: Vec::new() };
+            let schema = project_schema(&SCHEMA, SCHEMA.columns.iter());
+            let label = CutRange::from_cut(&label.vector);
+            request.extend_request(Some(&label), &[TableRequest { schema, keys: Vec::new() }]);
+            request
+        });
+
+        let (old_result, new_result) = tokio::join!(
+            relay_refresh(&executor, &old_request),
+            relay_refresh(&executor, &new_request)
+        );
+        assert_eq!([old_result, new_result].map(count_changes), [None, Some(5)]);
+        let query = QueryId::generate_random();
+        for (request, expected) in [(&old_request, None), (&new_request, Some(5))].repeat(2) {
+            assert_eq!(count_changes(relay_query(&executor, query, request).await), expected);
+        }
+        cluster.shutdown().await;
+    }
 }
