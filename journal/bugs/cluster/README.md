@@ -56,3 +56,5 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [Removing dead nodes lost the `lost_commit` conflicts](void-rows-after-dead-removal.md)
 - [A valid write vanished with the DDL that it depended on](write-after-void-ddl.md)
 - [A write by key waited 30 s for a commit that was lost with a disk](write-waits-for-a-lost-commit.md)
+- [One old label made a region's blocks stale](old-label-at-a-relay.md)
+- [Restarts during a long region cut cost quadratic time](restarts-during-a-long-cut.md)
