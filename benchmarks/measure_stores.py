@@ -61,6 +61,7 @@ def main() -> None:
     fleet.add_argument("--scale", type=float, default=0.002)
     fleet.add_argument("--rows-per-second", type=int, default=60_000)
     fleet.add_argument("--seconds", type=int, default=60)
+    fleet.add_argument("--warm-up-rounds", type=int, default=2, help="0 lets all stores catch up")
     fleet.add_argument("--repeats", type=int, default=3)
     fleet.add_argument("--writers", nargs="+", choices=WRITERS, default=WRITERS)
     arguments = parser.parse_args()
@@ -245,6 +246,7 @@ def print_driver_report(directory: Path, arguments: argparse.Namespace, *options
         f"--scale={arguments.scale}",
         f"--seconds={arguments.seconds}",
         f"--rows-per-second={arguments.rows_per_second}",
+        f"--warm-up-rounds={arguments.warm_up_rounds}",
         "--queries-per-second=4",
         "--price-updates-per-second=100",
         "--probes-per-second=0",
@@ -253,6 +255,8 @@ def print_driver_report(directory: Path, arguments: argparse.Namespace, *options
     first, *_, last = (line for line in lines if "cpu_seconds" in line)
     core_count = (last["cpu_seconds"] - first["cpu_seconds"]) / arguments.seconds
     print(f"  the cluster uses {core_count:.2f} cores and {last['resident_mebibytes']} MiB")
+    [usage] = report["query_usage"].values()
+    print(f"  the median query uses {usage['cpu_seconds']} CPU seconds")
     names = ("achieved_rows_per_second", "all_query_milliseconds", "answers")
     figures = [line for line in lines if "cpu_seconds" not in line]
     for figure in [*figures, {name: report[name] for name in names}]:

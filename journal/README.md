@@ -56,6 +56,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Read-your-writes for clients without a token](design/clients-without-tokens.md)
 - [Session tokens on pooled connections](design/pooled-connections.md)
 - [Store nodes, their receipts and the change stream](design/stores.md)
+- [1,400 stores at six gateways](design/store-fleet.md)
 
 ### Catalog
 

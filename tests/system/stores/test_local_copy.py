@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from support.cluster import fetch_rows, fetch_value
+from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import capture_error
 from support.stores import (
     SHOP_SETUP,
@@ -68,6 +68,29 @@ def test_stores_of_one_gateway_get_only_their_own_changes(start_cluster, add_sto
                     till, f"SELECT * FROM local.{table} ORDER BY sale_id", fetch_rows(office, query)
                 )
     assert count_reloads(first_store) == count_reloads(second_store) == 1
+
+
+def test_more_stores_than_permits_catch_up_and_reload(start_cluster, add_store):
+    """Each store goes offline at a cut of its own. The gateway reads only three such cuts at a time."""
+    cluster = start_cluster(1)
+    cluster.run_statements(*SHOP_SETUP)
+    office, stores = cluster.connect(), [add_store(cluster, store_id) for store_id in range(5)]
+    tills = [start_store(store) for store in stores]
+    for price, (store, till) in enumerate(zip(stores, tills, strict=True)):
+        office.execute(f"INSERT INTO items VALUES ({100 + price}, {price})")
+        wait_for_rows(till, "SELECT max(item_id) FROM local.items", [(100 + price,)])
+        store.set_links()
+    office.execute("DELETE FROM items WHERE item_id IN (1, 102)")
+    for store in stores:
+        store.set_links(0)
+    for reload_count, statement in enumerate(
+        ["UPDATE items SET price = price + 1", "ALTER TABLE items ADD note text"], 1
+    ):
+        office.execute(statement)
+        for store, till in zip(stores, tills, strict=True):
+            expected_rows = fetch_rows(office, "TABLE items ORDER BY 1")
+            wait_for_rows(till, "TABLE local.items ORDER BY 1", expected_rows)
+            wait_until(lambda: count_reloads(store) == reload_count)  # noqa: B023
 
 
 def test_copy_holds_whole_transactions_of_the_cluster(start_cluster, add_store):

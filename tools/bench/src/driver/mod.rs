@@ -65,6 +65,10 @@ pub struct DriverArguments {
     /// either the dsn of a process or the gateway and the password of a simulated one.
     #[arg(long = "store-nodes", value_name = "FILE")]
     store_nodes_path: Option<PathBuf>,
+    /// How often the simulated stores read their changes before the run. With 0, each starts at a cut
+    /// of its own, as after an outage of its link.
+    #[arg(long, default_value_t = 2)]
+    warm_up_rounds: u32,
     /// The offered query rate of all analysts together.
     #[arg(long, default_value_t = 1.0)]
     queries_per_second: f64,

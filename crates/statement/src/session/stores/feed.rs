@@ -4,9 +4,13 @@
 //! form a group, and one query of `rumordb.changes` for each table serves them all. After a round all its
 //! stores have its cut, so the work of a gateway does not grow with their number.
 //!
+//! A store that returns has a cut of its own, and so costs as much as all others together. Only the largest
+//! group of each publication therefore starts at once. The others take turns, and so do the pages of reloads.
+//!
 //! A store without a comparable cut, or with too many changes, *reloads* its tables at a cut of its own.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +18,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int32Type;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_catalog::CatalogTable;
@@ -22,7 +27,7 @@ use rumordb_store::message::{
     BootId, ChangeRequest, FeedPosition, MAX_CHANGE_BYTES, Response, RowChange, hash_tables,
 };
 use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::publication::{Filter, Publication, join_conditions, list_published_columns};
 use super::{build_text_argument, resolve_replicated_cut};
@@ -34,6 +39,8 @@ use crate::values::{convert_computed_columns, read_rows};
 
 /// The time from the first request of a round to its start.
 const ROUND_DELAY: Duration = Duration::from_millis(1500);
+/// The smaller groups that a gateway reads at the same time, and also the pages of reloads.
+const CONCURRENT_READ_COUNT: usize = 2;
 /// A page ends with the batch that reaches this size.
 const PAGE_BYTES: usize = 256 << 10;
 /// The boots of one request. Only a store that starts this often while it is offline has more.
@@ -41,12 +48,15 @@ const MAX_BOOT_COUNT: usize = 1000;
 const STORE_VALUE: &str = "\"rumordb stores\".\"rumordb store id\"";
 
 /// The requests that wait for the next round of a node.
-#[derive(Default)]
 pub struct FeedRounds {
     /// By the hash of the tables and the cut.
     groups: Mutex<HashMap<(u64, String), Group>>,
     /// The publication that each store has last had.
     publications: Mutex<HashMap<i32, Arc<Publication>>>,
+    /// The cut of the last round that has had one.
+    last_cut: Mutex<Cut>,
+    group_permits: Semaphore,
+    page_permits: Semaphore,
 }
 
 struct Group {
@@ -117,6 +127,18 @@ pub(super) async fn read_changes(
     Ok((Response::Reload(position, publication.tables.clone()), Some(reload)))
 }
 
+impl Default for FeedRounds {
+    fn default() -> Self {
+        Self {
+            groups: Mutex::default(),
+            publications: Mutex::default(),
+            last_cut: Mutex::default(),
+            group_permits: Semaphore::new(CONCURRENT_READ_COUNT),
+            page_permits: Semaphore::new(CONCURRENT_READ_COUNT),
+        }
+    }
+}
+
 impl FeedRounds {
     async fn read_publication(
         &self,
@@ -144,12 +166,27 @@ fn join_round(node: &Arc<Node>, key: (u64, String), new_group: Group, member: Me
 
 async fn run_round(node: Arc<Node>) {
     tokio::time::sleep(ROUND_DELAY).await;
-    let cut = node.replication.choose_cut(&Cut::default()).await.map(|plan| plan.cut);
-    for ((_, since), group) in std::mem::take(&mut *node.feed_rounds.groups.lock()) {
-        let (node, cut) = (node.clone(), cut.clone());
+    let cut = node.replication.choose_cut(&Cut::default()).await;
+    let result = cut.map(|plan| *node.feed_rounds.last_cut.lock() = plan.cut);
+    let (groups, mut publication_hashes) =
+        (std::mem::take(&mut *node.feed_rounds.groups.lock()), HashSet::new());
+    let groups = groups.into_iter().sorted_by_key(|(_, group)| Reverse(group.members.len()));
+    for ((hash, since), group) in groups {
+        let (node, result) = (node.clone(), result.clone());
+        let is_largest = publication_hashes.insert(hash);
         tokio::spawn(async move {
-            let responses = async { read_group_changes(node, &group, &since, cut?).await }.await;
-            let mut responses = responses.map(Vec::into_iter);
+            let responses = async {
+                result?;
+                let permit = (!is_largest).then(|| node.feed_rounds.group_permits.acquire());
+                let _permit = OptionFuture::from(permit).await;
+                if group.members.iter().all(|member| member.sender.is_closed()) {
+                    return Ok(Vec::new());
+                }
+                // After a wait, the cut of a later round lets the stores join the largest group.
+                let cut = node.feed_rounds.last_cut.lock().clone();
+                read_group_changes(node.clone(), &group, &since, cut).await
+            };
+            let mut responses = responses.await.map(Vec::into_iter);
             for member in group.members {
                 let response = responses.as_mut().map(|responses| responses.next().flatten());
                 let _ = member.sender.send(response.map_err(|error| error.clone()));
@@ -208,6 +245,8 @@ async fn read_group_changes(
 impl Reload {
     /// Returns the index of a table and some of its encoded rows, or `None` after the last.
     pub async fn read_page(&mut self) -> SqlResult<Option<(usize, Bytes)>> {
+        let node = self.reader.session.node.clone();
+        let _permit = node.feed_rounds.page_permits.acquire().await;
         while self.table_index < self.reader.publication.tables.len() {
             let (index, mut page) = (self.table_index, Vec::new());
             let batches = match &mut self.batches {

@@ -62,7 +62,15 @@ impl StoreNodes {
         ensure!(is_new, "--store-nodes needs stores that have forwarded no transaction");
         let attempts = stream::iter(entries).map(|entry| tokio::spawn(connect_store(entry)));
         let attempts = attempts.buffer_unordered(CONCURRENT_LOAD_COUNT).map(|joined| joined?);
-        Ok(Self { run, stores: attempts.try_collect().await? })
+        let mut stores: HashMap<_, _> = attempts.try_collect().await?;
+        for _ in 0..run.arguments.warm_up_rounds {
+            let simulated = stores.values_mut().filter_map(|store| match store {
+                StoreNode::Simulated(store) => Some(store.catch_up()),
+                StoreNode::Process(_) => None,
+            });
+            try_join_all(simulated).await?;
+        }
+        Ok(Self { run, stores })
     }
 
     /// Writes baskets from number `first_basket` on, and prints the delays of the simulated links.

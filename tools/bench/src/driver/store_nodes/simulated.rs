@@ -78,6 +78,13 @@ impl SimulatedStore {
         Ok(Self { store_id, config, connections, feed })
     }
 
+    /// Reads the changes since the load, after which the stores of a gateway have the same cut.
+    pub async fn catch_up(&mut self) -> anyhow::Result<()> {
+        self.feed.read_changes(&self.connections[1]).await?;
+        self.feed.change_intervals.clear();
+        Ok(())
+    }
+
     /// Forwards the baskets of `receiver` and reads the changes, until all baskets have receipts.
     pub async fn exchange_messages(
         self: Box<Self>,
