@@ -111,6 +111,7 @@ Add a new entry to the list on this page, or to that of its subject.
 ### Tools and operation
 
 - [The loader](design/bulk-load.md)
+- [Large writes, and MERGE](design/large-writes.md)
 - [Loading the exact values of a file](design/exact-file-values.md)
 - [Text dialects, and columns in paths](design/text-dialects-and-partition-paths.md)
 - [Backup and restore](design/backup.md)

@@ -9,7 +9,13 @@ import pytest
 from durations import order_longest_first
 
 pytest.register_assert_rewrite("support")
-pytest_plugins = ["support.cluster", "support.datasets", "support.disk_faults", "support.stores"]
+pytest_plugins = [
+    "support.cluster",
+    "support.datasets",
+    "support.dbt",
+    "support.disk_faults",
+    "support.stores",
+]
 
 
 @pytest.hookimpl(trylast=True)

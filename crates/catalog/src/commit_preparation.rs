@@ -10,6 +10,7 @@ use itertools::Itertools;
 use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
 
 use super::entry::Entry;
+use super::staging::remove_superseded_adoptions;
 use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId};
 
 impl Catalog {
@@ -45,6 +46,7 @@ impl Catalog {
                 Arc::make_mut(&mut mutation.schema).id = table;
             }
         }
+        remove_superseded_adoptions(&mut entries);
         self.remove_transient_objects(&mut entries, &private_tables);
         clear_read_cuts(&mut entries, &private_tables);
         self.adopt_equal_columns(&mut entries, mutations);

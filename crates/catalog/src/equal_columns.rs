@@ -21,13 +21,14 @@ impl Catalog {
             else {
                 continue;
             };
-            // The ids of other entries, and the bytes of a block, depend on the id of the column.
+            // The ids of other entries, and the bytes of a block or a staged generation, depend on the id of the column.
             let is_in_entry = |entry: &Entry| match entry {
                 Entry::DropColumn { column, .. } => *column == own_id,
                 Entry::ReplaceRetention { policy, .. } => {
                     policy.is_some_and(|policy| policy.column == own_id)
                 }
                 Entry::CreateRelation { view, .. } => view.is_some(),
+                _ if entry.find_adopted_generation().is_some() => true,
                 _ => find_altered_column(entry) == Some(own_id),
             };
             let is_in_block = |mutation: &Mutation| {

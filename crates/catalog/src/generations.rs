@@ -55,13 +55,19 @@ impl Entry {
                 generation,
                 successor: Some((nonce, timestamp)),
                 ..
-            }) => {
-                let id = TableId(hash_to_integer(&("successor", generation, nonce)));
-                Some(Generation { timestamp, number: 0, id })
-            }
+            }) => Some(Generation {
+                timestamp,
+                number: 0,
+                id: derive_successor_id(generation, nonce),
+            }),
             _ => None,
         }
     }
+}
+
+/// Returns the id of the generation that follows `generation` by an entry with `nonce`.
+pub(super) fn derive_successor_id(generation: TableId, nonce: u64) -> TableId {
+    TableId(hash_to_integer(&("successor", generation, nonce)))
 }
 
 /// Returns the write that sweeps `generations` up to `frontier`.

@@ -32,6 +32,7 @@ mod resolution;
 mod retention;
 mod role_attributes;
 mod schemas;
+mod staging;
 mod table;
 mod table_changes;
 mod table_copies;
@@ -70,6 +71,9 @@ pub use renames::TableRename;
 pub use retention::{RetentionPeriod, RetentionPolicy};
 pub use role_attributes::{AttributeChange, RoleAttribute, RoleAttributes};
 pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
+pub use staging::{
+    StagedChunk, build_staging_declaration, extend_column_drops, list_adopted_generations,
+};
 pub use table::{CatalogTable, is_placeholder};
 pub use table_changes::TableChanges;
 pub use uncommitted::bind_ddl_to_statement;
@@ -110,6 +114,8 @@ pub struct Catalog {
     purged_generations: OrdSet<TableId>,
     /// The generations that a sweep has named, each with its entry of `ended_generations` without sweeps.
     swept_generations: OrdMap<TableId, VersionVector>,
+    /// The `staging` generations that are not adopted, each with the commit that has declared it.
+    staged_generations: OrdMap<TableId, CommitId>,
     /// The last commit of each origin that has a sweep.
     pub sweep_commits: VersionVector,
     /// The id of generation 0, for each later generation.

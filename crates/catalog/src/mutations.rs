@@ -96,15 +96,20 @@ impl Catalog {
 
     /// Returns the change that empties `table`. It treats unseen rows as a `DROP` does.
     pub fn build_truncate_mutation(&self, table: &CatalogTable) -> CatalogChange {
+        let entry = self.build_replacement_entry(table, self.seal_count);
+        (entry.build_mutation(), table.creation.clone())
+    }
+
+    /// Returns the entry that ends the current generation of `table`, and starts the one with `nonce`.
+    pub(super) fn build_replacement_entry(&self, table: &CatalogTable, nonce: u64) -> Entry {
         let current = self.get_generation(table.original_id);
-        let entry = Entry::ReplaceGeneration {
+        Entry::ReplaceGeneration {
             table: table.original_id,
             generation: current.id,
-            nonce: self.seal_count,
+            nonce,
             timestamp: current.timestamp.compute_successor(0),
             read_cut: None,
-        };
-        (entry.build_mutation(), table.creation.clone())
+        }
     }
 
     /// Returns the change that adds `column` to `table`.

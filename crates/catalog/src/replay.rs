@@ -88,6 +88,8 @@ impl Catalog {
         } else if let Entry::SweepGenerations { generations, frontier, .. } = &**entry {
             generations.iter().for_each(|&generation| self.sweep_generation(generation, frontier));
             commit.id.inspect(|id| self.sweep_commits.advance_origin(id.origin, id.sequence));
+        } else if let Some(step) = entry.find_staging_step() {
+            self.apply_staging_step(step, commit.id);
         } else if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
         } else if !matches!(**entry, Entry::ChangeAccess(_)) && !entry.is_rename_annotation() {

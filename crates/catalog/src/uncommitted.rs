@@ -26,8 +26,10 @@ pub fn bind_ddl_to_statement(
     new_nonce: u64,
 ) -> SqlResult<()> {
     let mut entries: Vec<_> = Entry::parse_mutation(mutation).try_collect()?;
+    // The id of a staged generation already derives from a random nonce.
+    let is_adoption = entries.iter().any(|entry| entry.find_adopted_generation().is_some());
     for entry in entries.iter_mut().filter(|entry| !entry.starts_private_generation()) {
-        if let Entry::ReplaceGeneration { nonce, .. } = entry {
+        if let (Entry::ReplaceGeneration { nonce, .. }, false) = (&mut *entry, is_adoption) {
             *nonce = new_nonce;
         }
         match entry {

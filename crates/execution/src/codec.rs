@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::exchange::OutputDescriptor;
 use crate::nesting::{MAX_NESTING_DEPTH, decode_nested, encode_nested};
 use crate::protocol::{decode_message, encode_message};
+use crate::sink::SinkExec;
 use crate::task::Fragment;
 use crate::{
     ExchangeReadExec, KeyFilterExec, KeySource, RankFilterExec, StageIndex, TableOverlay,
@@ -193,6 +194,9 @@ pub(crate) enum EncodedOperator {
         partition_count: usize,
         overlay: Option<Arc<TableOverlay>>,
     },
+    Sink {
+        request: Bytes,
+    },
 }
 
 impl PhysicalExtensionCodec for OperatorCodec {
@@ -230,6 +234,8 @@ impl PhysicalExtensionCodec for OperatorCodec {
             }
         } else if let Some(filter) = node.downcast_ref::<KeyFilterExec>() {
             EncodedOperator::KeyFilter { columns: filter.columns.clone(), source: filter.source }
+        } else if let Some(sink) = node.downcast_ref::<SinkExec>() {
+            EncodedOperator::Sink { request: sink.request.clone() }
         } else {
             return not_impl_err!("{} in a distributed stage", node.name());
         };
@@ -281,6 +287,11 @@ impl PhysicalExtensionCodec for OperatorCodec {
                     .first()
                     .ok_or_else(|| plan_datafusion_err!("a key filter has no input"))?;
                 Arc::new(KeyFilterExec::new(input.clone(), columns, source))
+            }
+            EncodedOperator::Sink { request } => {
+                let input =
+                    inputs.first().ok_or_else(|| plan_datafusion_err!("a sink has no input"))?;
+                Arc::new(SinkExec::new(input.clone(), request))
             }
             EncodedOperator::TableScan { table, projection, filters, partition_count, overlay } => {
                 let filters = decode_expressions(&filters, &table.to_arrow(), context, self)?;

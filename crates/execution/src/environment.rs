@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use rumordb_replication::ReadPlan;
 use rumordb_storage::TableSnapshot;
 use rumordb_types::{
-    Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, VersionVector,
+    Cut, Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema,
+    VersionVector,
 };
 
 use crate::admission::Ticket;
@@ -24,7 +25,7 @@ use crate::metrics::TaskReport;
 use crate::query_state::QueryState;
 use crate::runtime::CpuMeter;
 use crate::scheduler::{AttemptFailure, AttemptId};
-use crate::task::TaskAssignment;
+use crate::task::{TaskAssignment, TaskKind};
 use crate::{Executor, MetricsHandle, NodeMetrics, QueryId, StageIndex};
 
 /// How often a task starts again after newer queries left it too little memory. Older queries need
@@ -94,8 +95,17 @@ impl TaskEnvironment {
     /// Returns the rows of `schema` at the query's cut: those of the task's partitions, or all rows
     /// of a replicated table.
     pub async fn read_snapshot(&self, schema: &TableSchema) -> SqlResult<TableSnapshot> {
-        let ReadPlan { cut, deadline, .. } = &*self.read_plan;
-        self.read_partitions(schema, |id| self.executor.read_snapshot(id, schema, cut, *deadline))
+        self.read_snapshot_at_cut(schema, &self.read_plan.cut).await
+    }
+
+    /// Returns the same at `cut`.
+    pub(crate) async fn read_snapshot_at_cut(
+        &self,
+        schema: &TableSchema,
+        cut: &Cut,
+    ) -> SqlResult<TableSnapshot> {
+        let deadline = self.read_plan.deadline;
+        self.read_partitions(schema, |id| self.executor.read_snapshot(id, schema, cut, deadline))
             .await
     }
 
@@ -221,7 +231,7 @@ impl TaskEnvironment {
         let stream = (self.assignment.inputs.iter().flat_map(|input| &input.sources))
             .find(|source| matches!(source, Source::Streaming { .. }));
         let mut restart_count = 0;
-        while restart_count < MAX_RESTART_COUNT {
+        while restart_count < MAX_RESTART_COUNT && self.assignment.kind != TaskKind::Sink {
             let task = self.run_metered(start_task());
             let result = match stream {
                 Some(_) => Some(task.await),

@@ -46,6 +46,8 @@ pub enum TaskKind {
     Combined,
     /// It returns to a task on another replica.
     RemoteSubtask,
+    /// A sink consumes it, so the task must not start again.
+    Sink,
 }
 
 /// What distinguishes one attempt from the others of its stage.

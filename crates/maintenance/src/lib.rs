@@ -3,7 +3,7 @@
 //! `expiry` commits the expiries of retention policies, and lets storage discard the rows that no
 //! transaction reads. `purge` runs the purges of expired rows, of the `recycle_bin` and of deleted
 //! values (`erasure`), each at a frontier that all members have confirmed. `full_disk` fetches the DDL
-//! that can free a full disk. `remote` has the requests with which nodes coordinate all this.
+//! that can free a full disk. `staging` discards the rows of aborted large writes. `remote` has the requests with which nodes coordinate all this.
 //!
 //! A transaction holds [`Maintenance::pin_cuts`] while it reads. `VACUUM` and `PURGE` call
 //! [`erase_deleted_values`] and [`purge_generations`], and wait for the result.
@@ -15,6 +15,7 @@ mod full_disk;
 mod purge;
 mod recycle_bin;
 mod remote;
+mod staging;
 mod upgrade_scrub;
 
 use std::sync::Arc;
@@ -30,11 +31,13 @@ pub use recycle_bin::purge_generations;
 pub use remote::{fetch_catalog_entries, fetch_peer_catalog, request_void_discard};
 use rumordb_replication::Replication;
 use rumordb_types::VersionVector;
+pub use staging::StagingLease;
 pub use upgrade_scrub::scrub_legacy_upserts;
 
 use self::erasure::LogRetirement;
 use self::erasure::preparation::ErasureSchedule;
 use self::expiry::CutPins;
+use self::staging::StagingStates;
 
 /// The maintenance state of one node.
 pub struct Maintenance {
@@ -42,6 +45,7 @@ pub struct Maintenance {
     cut_pins: CutPins,
     log_retirement: LogRetirement,
     erasure_schedule: ErasureSchedule,
+    staging_states: StagingStates,
     forced_purges: Counter,
 }
 
@@ -53,6 +57,7 @@ impl Maintenance {
             cut_pins: CutPins::default(),
             log_retirement: LogRetirement::default(),
             erasure_schedule: ErasureSchedule::default(),
+            staging_states: StagingStates::default(),
             forced_purges: Counter::default(),
         });
         remote::register_service(&maintenance);
@@ -65,6 +70,7 @@ impl Maintenance {
             full_disk::run_full_disk_rounds(self.replication.clone()).boxed(),
             expiry::run_expiry_rounds(self.clone()).boxed(),
             purge::run_purge_rounds(self.clone()).boxed(),
+            staging::run_staging_rounds(self.clone()).boxed(),
         ]
     }
 

@@ -3,11 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
-use rumordb_execution::{Executor, ExecutorOptions, ResourceShare, TableOverlay, wrap_stream};
+use rumordb_execution::{
+    Executor, ExecutorOptions, ResourceShare, StageGraph, TableOverlay, wrap_stream,
+};
 use rumordb_fusion::{
     FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service,
     start_partial_aggregates, start_scan_sharing,
@@ -50,6 +53,8 @@ pub struct QueryRequest {
     pub deadline: ReadDeadline,
     /// The share of the session's role.
     pub share: ResourceShare,
+    /// The estimated size of the result from which a query that accepts a sink is only planned.
+    pub min_deferred_bytes: Option<usize>,
 }
 
 /// A running query. Dropping `stream` cancels it on every node.
@@ -65,6 +70,15 @@ pub struct QueryOutput {
     pub completeness: CutCompleteness,
     /// The work of each node, complete once `stream` has ended.
     pub usage: QueryUsage,
+    /// The query if it has not started, by [`QueryRequest::min_deferred_bytes`]. `stream` is then empty.
+    pub deferred: Option<DeferredQuery>,
+}
+
+/// A query for [`QueryEngine::execute_deferred_query`].
+pub struct DeferredQuery {
+    graph: StageGraph,
+    read_plan: ReadPlan,
+    share: ResourceShare,
 }
 
 impl QueryEngine {
@@ -117,8 +131,12 @@ impl QueryEngine {
         let (layout, completeness) = (read_plan.layout.clone(), read_plan.completeness);
         let mut metrics: Vec<_> =
             stages.subqueries.iter().map(|subquery| subquery.1.clone()).collect();
+        let mut deferred = None;
         let stream = if matches!(plan, LogicalPlan::Explain(_)) {
             build_explanation(&stages, None, &layout)?
+        } else if stages.is_deferred {
+            deferred = Some(DeferredQuery { graph: stages.graph, read_plan, share });
+            wrap_stream(plan.schema().inner().clone(), futures::stream::empty())
         } else {
             let mut rows =
                 self.executor.execute_in_share(stages.graph.clone(), read_plan, share)?;
@@ -136,7 +154,23 @@ impl QueryEngine {
             notices,
             completeness,
             usage: QueryUsage::new(&layout, metrics),
+            deferred,
         })
+    }
+
+    /// Starts `query`. With a `sink_request`, its nodes pass their rows to their sinks.
+    pub fn execute_deferred_query(
+        &self,
+        DeferredQuery { mut graph, read_plan, share }: DeferredQuery,
+        sink_request: Option<Bytes>,
+    ) -> SqlResult<(SendableRecordBatchStream, QueryUsage)> {
+        if let Some(request) = sink_request {
+            graph.attach_sink(request);
+        }
+        let layout = read_plan.layout.clone();
+        let rows = self.executor.execute_in_share(graph, read_plan, share)?;
+        let usage = QueryUsage::new(&layout, vec![rows.get_metrics_handle()]);
+        Ok((wrap_stream(rows.get_schema(), rows), usage))
     }
 
     /// Returns the executor, which also reads rows by primary key.

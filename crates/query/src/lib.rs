@@ -15,8 +15,8 @@ mod tests;
 mod usage;
 mod work_table;
 
-pub use distribute::Thresholds;
-pub use engine::{QueryEngine, QueryOutput, QueryRequest};
+pub use distribute::{Thresholds, is_repeatable};
+pub use engine::{DeferredQuery, QueryEngine, QueryOutput, QueryRequest};
 pub use rumordb_fusion::{count_partial_aggregates, restore_dimension_cache, save_dimension_cache};
 pub use settings::{JoinStrategy, PartialAggregates, QuerySettings, ShuffleScope};
 pub use stored_table::{StoredTable, find_table_schema};

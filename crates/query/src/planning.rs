@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::QueryRequest;
 use crate::distribute::{Coordinator, PlanningEnvironment, Thresholds, distribute_plan};
-use crate::estimate::{Estimate, StatisticsCache, TableEstimates, estimate_scan};
+use crate::estimate::{Estimate, StatisticsCache, TableEstimates, estimate_plan, estimate_scan};
 use crate::plan_cache::PlanCache;
 use crate::rewrite::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
@@ -50,6 +50,8 @@ pub(crate) struct PlannedStages {
     pub is_cached: bool,
     /// Whether the query reads a view that hides rows from its reader.
     pub has_barrier: bool,
+    /// Whether [`QueryRequest::min_deferred_bytes`] keeps it from starting.
+    pub is_deferred: bool,
 }
 
 /// Plans one query.
@@ -113,9 +115,12 @@ impl QueryPlanner {
             |plan| self.optimize_bound_plan(plan, &run_plan),
             |shape| self.optimize_bound_plan(shape, &refuse_plan),
         )?;
+        let is_large = (self.request.min_deferred_bytes)
+            .is_some_and(|size| estimate_plan(&plan, &self).get_byte_count() >= size as f64);
         let graph = self.distribute_optimized_plan(plan)?;
+        let is_deferred = is_large && graph.accepts_sink();
         let (subqueries, planning_time) = (self.subqueries.into_inner(), start_time.elapsed());
-        Ok(PlannedStages { graph, subqueries, planning_time, is_cached, has_barrier })
+        Ok(PlannedStages { graph, subqueries, planning_time, is_cached, has_barrier, is_deferred })
     }
 
     /// Lets the local replicas, which supply the statistics, reach the cut if a table of a join seems

@@ -4,10 +4,11 @@
 //! microsecond once, and never one that is still to come. So a value is older than the commit that
 //! stores it. After a restart the clock starts at the node's last commit or later, so no state must be stored.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
+use rumordb_execution::Executor;
 use rumordb_replication::Replication;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -25,7 +26,13 @@ pub struct IdGenerator {
 }
 
 impl IdGenerator {
-    pub fn new(replication: Arc<Replication>) -> Self {
+    /// Returns the only generator of the node of `executor`, which its sessions and its tasks share.
+    pub fn get_shared(executor: &Executor) -> Arc<Self> {
+        let create_generator = || Arc::new(Self::new(executor.get_replication().clone()));
+        executor.get_node_state::<OnceLock<Arc<Self>>>().get_or_init(create_generator).clone()
+    }
+
+    fn new(replication: Arc<Replication>) -> Self {
         let last_time = AtomicI64::new(replication.get_cluster_time().0 as i64);
         Self { replication, last_time }
     }

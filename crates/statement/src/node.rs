@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::BuiltinCatalog;
 use crate::id_generator::IdGenerator;
 use crate::plan::PlanCache;
-use crate::session::{FeedRounds, StatementMemory, TemporarySchemas};
+use crate::session::{FeedRounds, StatementMemory, TemporarySchemas, write_task_rows};
 use crate::system::{
     ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
 };
@@ -112,9 +112,10 @@ impl Node {
         maintenance: Arc<Maintenance>,
     ) -> Arc<Self> {
         let memory_limit = engine.get_executor().get_resource_usage().memory_limit;
+        engine.get_executor().register_sink(write_task_rows);
         let node = Arc::new(Self {
             running_queries: RunningQueries::new(memory_limit),
-            id_generator: Arc::new(IdGenerator::new(replication.clone())),
+            id_generator: IdGenerator::get_shared(engine.get_executor()),
             replication,
             engine,
             session_state: Arc::new(rumordb_sql::build_session_state()),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use rumordb_types::TableId;
+use rumordb_types::{TableId, VersionVector};
 
 use crate::disk_space::is_space_ample;
 use crate::replica::Table;
@@ -50,6 +50,18 @@ impl Storage {
             ids.push(id);
         }
         ids
+    }
+
+    /// Returns whether a replica stores rows of the swept `generation` that `cut` holds and its sweeps lack.
+    pub fn has_unswept_rows(&self, generation: TableId, cut: &VersionVector) -> bool {
+        let state = self.state.load();
+        let Some(swept) = state.catalog.find_drop(generation) else { return false };
+        let tables = state.replicas.values().filter_map(|replica| replica.tables.get(&generation));
+        let segments = tables.flat_map(|table| &table.segments);
+        segments.filter(|segment| segment.has_operations()).any(|segment| {
+            let summary = segment.commits.get_summary();
+            !summary.is_covered_by(swept) && summary.is_covered_by(cut)
+        })
     }
 
     /// Lets maintenance discard the purged and swept generations without the usual delay, and returns whether their

@@ -11,7 +11,7 @@
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_catalog::{Catalog, Removal, TableRename};
+use rumordb_catalog::{Catalog, Removal, StagedChunk, TableRename};
 use rumordb_types::conflict_rule::EarlierRead;
 use rumordb_types::{
     CommitId, ConflictRule, HybridTimestamp, Metadata, MetadataField, MetadataTag, NodeId,
@@ -72,6 +72,9 @@ impl<'a> LateWrites<'a> {
 
     /// Returns whether the operations of `commit` are late.
     pub fn is_late_commit(&self, commit: &CommitHeader) -> bool {
+        if commit.dependencies.rule.get_field::<StagedChunk>().is_some() {
+            return false;
+        }
         let used_renames = NameUse::from_commit(commit).renames;
         let mut missed =
             self.list_missed_renames(commit.id, &used_renames, |id| commit.has_seen(id));

@@ -138,6 +138,10 @@ pub enum RetryReason {
     DiscardedRows,
     /// Its cut lacks a `DROP TABLE` or a `TRUNCATE`, whose rows a replica has discarded.
     DiscardedTable,
+    /// A task that writes its rows has failed, so all of them must be written again.
+    InterruptedWrite,
+    /// Its writes do not fit in one commit.
+    LargeWrite,
 }
 
 impl SqlError {

@@ -21,6 +21,10 @@ pub enum MetadataTag {
     NameUse = 11,
     /// The name of an index that nodes build.
     BuiltIndex = 34,
+    /// The declaration or the adoption of a staged generation.
+    StagingStep = 39,
+    /// The commit writes a staged generation.
+    StagedChunk = 40,
     /// A deletion has seen an insert if it has seen a resend of that.
     ResendRule = 60,
 }

@@ -102,6 +102,7 @@ impl Query {
         ];
         let describe_stage = |(stage, candidates)| StageDescriptor {
             key_readers: Vec::new(),
+            has_sink: false,
             candidates,
             is_balanced: true,
             affinity_stage: None,

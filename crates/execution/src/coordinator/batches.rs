@@ -65,7 +65,9 @@ impl Coordinator {
             let output = self.attempts[attempt].output.as_ref()?;
             output.byte_counts.get(share).filter(|_| output.location == OutputLocation::Inline)
         };
+        // The failure of a relay would interrupt the tasks of a sink.
         !dispatch.is_retry
+            && !self.stages[dispatch.task.stage].fragment.plan.is::<crate::sink::SinkExec>()
             && dispatch.inputs.iter().filter_map(measure_inline_share).sum::<u64>()
                 <= MAX_BATCHED_INPUT_SIZE
     }

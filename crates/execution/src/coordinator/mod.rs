@@ -31,6 +31,7 @@ use crate::exchange::{ExchangeKind, OutputSummary, StageInput};
 use crate::metrics::TaskReport;
 use crate::relay::BatchReply;
 use crate::scheduler::*;
+use crate::sink::SinkExec;
 use crate::suspicion::probe_node;
 use crate::task::{
     Fragment, StageRequest, TaskAssignment, TaskKind, TaskReply, TaskRequest, call_task_service,
@@ -339,10 +340,11 @@ impl Coordinator {
             attempt,
             task_index: task.index,
             partitions: stage.partitions.get(task.index).cloned().unwrap_or_default(),
-            kind: stage
-                .encoded_combiner
-                .as_ref()
-                .map_or(TaskKind::Ordinary, |_| TaskKind::Combined),
+            kind: match stage.encoded_combiner {
+                Some(_) => TaskKind::Combined,
+                None if stage.fragment.plan.is::<SinkExec>() => TaskKind::Sink,
+                None => TaskKind::Ordinary,
+            },
             hedged_node: self.scheduler.find_hedged_node(task, attempt),
             inputs: self.build_inputs(dispatch)?,
             key_inputs: stage

@@ -16,6 +16,7 @@ use crate::exchange::{
 };
 use crate::relay::MAX_DIRECT_TASK_COUNT;
 use crate::scheduler::StageDescriptor;
+use crate::sink::SinkExec;
 use crate::task::Fragment;
 use crate::{
     ExchangeReadExec, Executor, HeavyHitterRouting, KeyFilterExec, KeyOutput, KeySource, Placement,
@@ -188,6 +189,7 @@ impl<'a> QueryPreparation<'a> {
                 .positions(|sources| sources.iter().any(|source| source.stage == index))
                 .collect(),
             is_gathered: matches!(stage.routing, Routing::Gather),
+            has_sink: stage.plan.is::<SinkExec>(),
         }
     }
 

@@ -162,11 +162,15 @@ impl TableScanExec {
         let columns = filter_columns.chain(self.get_projection()).copied().unique().collect_vec();
         let partition_count = self.properties.partitioning.partition_count();
         Box::pin(async move {
-            let mut snapshot =
-                match overlay.as_ref().and_then(|overlay| overlay.difference.as_ref()) {
-                    Some(difference) => difference.read_snapshot(&environment, &table).await?,
-                    None => environment.read_snapshot(&table).await?,
-                };
+            let mut snapshot = match overlay.as_deref() {
+                Some(TableOverlay { difference: Some(difference), .. }) => {
+                    difference.read_snapshot(&environment, &table).await?
+                }
+                Some(TableOverlay { staging_cut: Some(cut), .. }) => {
+                    environment.read_snapshot_at_cut(&table, cut).await?
+                }
+                _ => environment.read_snapshot(&table).await?,
+            };
             if let Some(overlay) = overlay {
                 let layout = &environment.get_read_plan().layout;
                 let partition = environment.get_partition().and_then(|id| layout.get_partition(id));

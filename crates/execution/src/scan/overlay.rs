@@ -7,7 +7,7 @@ use rumordb_segment::{KeyProbe, Segment, SegmentSchema, encode_segment};
 use rumordb_storage::{SnapshotPart, TableSnapshot};
 use rumordb_types::array::build_array;
 use rumordb_types::hash::hash_key;
-use rumordb_types::{Distribution, Partition, SqlResult, TableSchema, Value};
+use rumordb_types::{Cut, Distribution, Partition, SqlResult, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 /// The uncommitted writes of a transaction to one table.
@@ -20,6 +20,8 @@ pub struct TableOverlay {
     pub deleted_keys: Vec<Vec<Value>>,
     /// The rows that the scan reads in place of the stored ones.
     pub difference: Option<super::CutDifference>,
+    /// The cut at which the scan reads a staged generation, which only this transaction has written.
+    pub staging_cut: Option<Cut>,
 }
 
 impl TableOverlay {

@@ -27,6 +27,7 @@ use self::liveness::Liveness;
 use self::stage::{Attempt, MAX_REFUSAL_COUNT, Output, StageState, TaskState};
 use crate::StageIndex;
 use crate::executor::CUT_TIMEOUT;
+use crate::sink::build_interruption_error;
 
 /// Identifies a task within its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub struct StageDescriptor {
     pub is_gathered: bool,
     /// The stages whose tasks each read the join keys of all tasks. Their rows flow to a consumer.
     pub key_readers: Vec<StageIndex>,
+    /// Whether its tasks have side effects, so that each may run only once.
+    pub has_sink: bool,
 }
 
 impl StageDescriptor {
@@ -246,6 +249,7 @@ impl Scheduler {
             AttemptFailure::Refused(error) => {
                 // The first replica that has waited in vain waits again, beside the others.
                 let can_wait_again = now >= started_at + CUT_TIMEOUT / 2
+                    && !self.stages[id.stage].descriptor.has_sink
                     && now + CUT_TIMEOUT <= self.liveness.deadline;
                 let task = self.get_task_mut(id);
                 if std::mem::replace(&mut task.was_refused, true) || !can_wait_again {
@@ -301,6 +305,8 @@ impl Scheduler {
                 let id = TaskId { stage, index };
                 if !must_run[index] {
                     self.cancel_attempts(id);
+                } else if self.stages[stage].descriptor.has_sink && self.get_task(id).has_started {
+                    self.check_sink_task(now, id)?;
                 } else if has_inputs[index] {
                     let is_straggler = typical_attempt.is_some_and(|typical| {
                         self.stages[stage].is_straggler(now, index, typical)
@@ -359,6 +365,16 @@ impl Scheduler {
             }
         }
         has_inputs
+    }
+
+    /// Fails the query if the only attempt of the sink task `id` has failed, or its node is given up.
+    fn check_sink_task(&mut self, now: Duration, id: TaskId) -> Result<(), QueryFailure> {
+        let task = self.get_task(id);
+        if task.attempts.iter().any(|attempt| !self.liveness.is_unavailable(now, attempt.node)) {
+            return Ok(());
+        }
+        let error = build_interruption_error(task.refusals.last().map(|(_, error)| error));
+        Err(self.failure.insert(QueryFailure::Error(error)).clone())
     }
 
     /// Starts the attempts that task `id` lacks on responsive nodes.

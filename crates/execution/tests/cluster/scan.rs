@@ -117,6 +117,7 @@ async fn scan_reads_its_cut_its_overlay_and_new_columns() {
     let replaced_row = vec![Value::Integer(30), Value::Null, Value::Null];
     let overlay = TableOverlay {
         difference: None,
+        staging_cut: None,
         rows: vec![replaced_row.clone(), build_row(500)],
         deleted_keys: vec![vec![Value::Integer(20)]],
     };

@@ -137,7 +137,9 @@ async fn transactions_share_the_memory_limit_and_small_writes_do_not_need_it() {
     // These rows exceed the limit until they are compressed.
     let bulk_insert = "INSERT INTO t SELECT n, repeat('a', 200) FROM generate_series(10, 60009) n";
     check_sql(&first, bulk_insert, "60000").await;
-    check_sql(&first, "UPDATE t SET note = note || 'b' WHERE id >= 10", "error 53200").await;
+    // With `RETURNING`, the statement cannot copy the table.
+    let update = "UPDATE t SET note = note || 'b' WHERE id >= 10 RETURNING id";
+    check_sql(&first, update, "error 53200").await;
     wait_until(|| pool.reserved() == 0).await;
 
     let query_memory = MemoryConsumer::new("query").register(pool);

@@ -316,7 +316,7 @@ fn apply_unnest(unnest: &Unnest, mut input: Fragment) -> Result<Fragment> {
 }
 
 /// Returns whether every evaluation of `plan` at one cut gives the same rows.
-pub(crate) fn is_repeatable(plan: &LogicalPlan) -> bool {
+pub fn is_repeatable(plan: &LogicalPlan) -> bool {
     !contains_node(plan, |node| {
         may_vary(node)
             || SharedPlan::from_plan(node).is_some_and(|shared| !is_repeatable(&shared.plan))

@@ -206,6 +206,7 @@ async fn query_sees_the_start_time_and_the_writes_of_its_transaction() {
     let tables = generate_tables(1);
     let overlay = TableOverlay {
         difference: None,
+        staging_cut: None,
         rows: vec![build_row(1), build_row(5000)],
         deleted_keys: vec![vec![Value::Integer(0)]],
     };

@@ -30,11 +30,11 @@ pub enum PreparedCommand {
 impl PreparedCommand {
     /// Returns the command that `statement` is, if any.
     pub(super) fn match_statement(statement: &ast::Statement) -> SqlResult<Option<Self>> {
-        use ast::Statement::{Delete, Execute, Insert, Prepare, Query, Update};
+        use ast::Statement::{Delete, Execute, Insert, Merge, Prepare, Query, Update};
         Ok(Some(match statement {
             Prepare { name, data_types, statement } => {
-                if !matches!(**statement, Query(_) | Insert(_) | Update(_) | Delete(_)) {
-                    let message = "PREPARE takes only a query, INSERT, UPDATE or DELETE";
+                if !matches!(**statement, Query(_) | Insert(_) | Update(_) | Delete(_) | Merge(_)) {
+                    let message = "PREPARE takes only a query, INSERT, UPDATE, DELETE or MERGE";
                     return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
                 }
                 let parse =

@@ -293,7 +293,9 @@ impl AssignmentPlan {
 }
 
 /// Splits `(a, b) = (1, 2)` into one assignment for each column.
-fn split_assignment(assignment: ast::Assignment) -> SqlResult<Vec<(ast::ObjectName, Expr)>> {
+pub(super) fn split_assignment(
+    assignment: ast::Assignment,
+) -> SqlResult<Vec<(ast::ObjectName, Expr)>> {
     match (assignment.target, assignment.value) {
         (AssignmentTarget::ColumnName(name), value) => Ok(vec![(name, value)]),
         (AssignmentTarget::Tuple(names), Expr::Tuple(values)) if names.len() == values.len() => {

@@ -128,6 +128,11 @@ impl Inference<'_> {
                     modify.returning.as_ref(),
                 )
             }
+            PlanKind::Merge(merge) => {
+                self.add_query(&merge.join_query, Vec::new())?;
+                merge.actions.iter().try_for_each(|action| self.describe_plan(action).map(drop))?;
+                Ok(None)
+            }
             _ => Ok(None),
         }
     }

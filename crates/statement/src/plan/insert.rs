@@ -286,7 +286,7 @@ fn plan_source(
     plan_values(table, &targets[..value_count], &rows)
 }
 
-fn check_value_count(
+pub(super) fn check_value_count(
     value_count: usize,
     target_count: usize,
     has_column_list: bool,

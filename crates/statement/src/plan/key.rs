@@ -15,6 +15,7 @@ use crate::plan::NameScope;
 use crate::values::find_visible_column;
 
 /// The table of a statement, with the name that qualifies its columns there.
+#[derive(Clone)]
 pub struct TableScope {
     pub table: Arc<CatalogTable>,
     pub alias: String,
@@ -48,6 +49,12 @@ impl TableScope {
             }
             _ => Err(SqlError::unsupported("a target other than one table")),
         }
+    }
+
+    /// Returns the `FROM` clause that consists of this table.
+    pub fn build_from_clause(&self) -> SqlResult<Vec<ast::TableWithJoins>> {
+        let name = syntax::quote_relation_name(&self.table.sql_name);
+        syntax::parse_from_clause(&format!("{name} AS {}", syntax::quote_name(&self.alias)))
     }
 
     /// Returns the index of the column of this table that `expression` consists of.

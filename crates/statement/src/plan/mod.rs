@@ -17,6 +17,8 @@ mod insert;
 mod joined_columns;
 mod key;
 mod key_predicate;
+mod matched_rows;
+mod merge;
 mod modify;
 mod names;
 mod operand;
@@ -46,6 +48,8 @@ pub use insert::{
 };
 pub use key::KeyLookup;
 pub use key_predicate::{KeyListError, KeyPredicate, KeyQuery, check_key_count};
+pub use matched_rows::MatchedRows;
+pub use merge::MergePlan;
 pub use modify::{KeyedModification, ModifyPlan};
 pub use names::{
     BUILTIN_SCHEMAS, NameScope, STORE_SCHEMA, SearchPath, TEMPORARY_SCHEMA_ALIAS,
@@ -82,6 +86,7 @@ pub enum PlanKind {
     Query(Arc<ast::Statement>, Option<KeyLookup>),
     Insert(Arc<InsertPlan>),
     Modify(Arc<ModifyPlan>),
+    Merge(Arc<MergePlan>),
     /// `DELETE FROM system.conflicts`, as the query that returns the ids.
     DeleteConflicts(Arc<ast::Statement>),
     /// `DELETE FROM system.queries`, likewise.
@@ -121,7 +126,8 @@ impl Plan {
             PlanKind::Query(_, lookup) => lookup.is_some(),
             PlanKind::Insert(insert) => insert.is_direct(),
             PlanKind::Modify(modify) => modify.is_direct(),
-            PlanKind::DeleteConflicts(_)
+            PlanKind::Merge(_)
+            | PlanKind::DeleteConflicts(_)
             | PlanKind::CancelQueries(_)
             | PlanKind::DeclareCursor(..)
             | PlanKind::CopyOut(..)
@@ -234,6 +240,9 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
             PlanKind::Modify(ModifyPlan::build_update(update, name_scope)?.into())
         }
         ast::Statement::Delete(delete) => modify::plan_delete(delete, name_scope)?,
+        ast::Statement::Merge(merge) => {
+            PlanKind::Merge(MergePlan::build(merge, name_scope)?.into())
+        }
         other => PlanKind::Ddl(DdlPlan::build(other)?),
     })
 }

@@ -15,7 +15,9 @@ use super::insert::EXPRESSIONS_PER_QUERY;
 use super::joined_columns::{extract_joined_columns, format_joined_name};
 use super::key::TableScope;
 use super::query::format_input_reference;
-use super::{AssignmentPlan, KeyPredicate, KeyQuery, PlanKind, Returning, refuse_features};
+use super::{
+    AssignmentPlan, KeyPredicate, KeyQuery, MatchedRows, PlanKind, Returning, refuse_features,
+};
 use crate::parser::syntax;
 use crate::plan::NameScope;
 use crate::values::describe_columns;
@@ -42,6 +44,8 @@ pub struct ModifyPlan {
     /// The assigned columns whose values it computes from the row that it reads itself.
     pub recomputed_columns: Vec<usize>,
     pub returning: Option<Returning>,
+    /// Present unless the statement is by key or has `RETURNING`.
+    pub matched_rows: Option<MatchedRows>,
 }
 
 /// The form of a statement that runs without a scan of its table.
@@ -88,6 +92,14 @@ impl ModifyPlan {
         let clauses =
             Clauses { joined_tables, selection: update.selection, returning: update.returning };
         Self::build(scope, Some(update.assignments), clauses, name_scope)
+    }
+
+    /// Returns the action of a `MERGE` that updates or deletes `rows`. Its query returns every match.
+    pub(super) fn build_merge_action(rows: MatchedRows, name_scope: &NameScope) -> SqlResult<Self> {
+        let (joined_tables, selection) = (rows.joined_tables.clone(), rows.selection.clone());
+        let clauses = Clauses { joined_tables, selection, returning: None };
+        let plan = Self::build(rows.scope.clone(), rows.assignments.clone(), clauses, name_scope)?;
+        Ok(Self { by_key: None, has_join: false, matched_rows: Some(rows), ..plan })
     }
 
     /// Returns the assignments, of which a `DELETE` has none.
@@ -165,7 +177,8 @@ impl ModifyPlan {
             .collect();
         let plan_assignments =
             |list| AssignmentPlan::build_list(&scope, list, &joined_tables, false, &mut constants);
-        let assignments = assignments.map(plan_assignments).transpose()?;
+        let set_list = assignments;
+        let assignments = set_list.clone().map(plan_assignments).transpose()?;
         let plans = assignments.as_deref().unwrap_or_default();
         let assigns_key = plans.iter().any(|plan| schema.primary_key.contains(&plan.column));
         let reads_stored_rows = |plan: &AssignmentPlan| {
@@ -196,25 +209,24 @@ impl ModifyPlan {
         };
         let indirect_columns =
             list_joined_reads(&scope, &joined_columns, &joined_tables, name_scope)?;
-        let (name, alias) =
-            (syntax::quote_relation_name(&scope.table.sql_name), syntax::quote_name(&scope.alias));
         let build_query =
-            |table: &str, get_expression: fn(&AssignmentPlan) -> Option<&Expr>, selection| {
+            |mut from: Vec<_>, get_expression: fn(&AssignmentPlan) -> Option<&Expr>, selection| {
                 let expressions = plans.iter().filter_map(get_expression).chain(&joined_columns);
                 let projection =
                     syntax::build_projection(references.clone().chain(expressions.cloned()));
-                let mut from = syntax::parse_from_clause(table)?;
                 from.extend_from_slice(&joined_tables);
                 syntax::build_select(projection, from, selection).map(Arc::new)
             };
         let add_queries = |predicate: KeyPredicate| -> SqlResult<_> {
             let columns = describe_columns(schema, &read_columns);
-            let input = format_input_reference(0, &columns, &[], &scope.alias);
+            let input =
+                syntax::parse_from_clause(&format_input_reference(0, &columns, &[], &scope.alias))?;
             let selection = selection.as_ref().filter(|_| !predicate.is_exact);
-            let query = build_query(&input, AssignmentPlan::get_expression, selection.cloned())?;
+            let query =
+                build_query(input.clone(), AssignmentPlan::get_expression, selection.cloned())?;
             let unread_row_query = match plans.iter().any(|plan| plan.get_increment().is_some()) {
                 true => {
-                    build_query(&input, AssignmentPlan::get_wide_expression, selection.cloned())?
+                    build_query(input, AssignmentPlan::get_wide_expression, selection.cloned())?
                 }
                 false => query.clone(),
             };
@@ -225,8 +237,17 @@ impl ModifyPlan {
             Some(selection) => KeyFilter::build(&scope, selection, &joined_tables, name_scope)?,
             None => None,
         };
-        let query =
-            build_query(&format!("{name} AS {alias}"), AssignmentPlan::get_expression, selection)?;
+        let query = build_query(
+            scope.build_from_clause()?,
+            AssignmentPlan::get_expression,
+            selection.clone(),
+        )?;
+        let matched_rows = (by_key.is_none() && returning.is_none()).then(|| MatchedRows {
+            scope: scope.clone(),
+            joined_tables: joined_tables.clone(),
+            selection,
+            assignments: set_list,
+        });
         let returning = Returning::build(&scope, returning, indirect_columns, name_scope)?;
         let conditions = plan_conditions(&scope.table)?;
         Ok(Self {
@@ -241,6 +262,7 @@ impl ModifyPlan {
             query,
             read_columns,
             returning,
+            matched_rows,
         })
     }
 }

@@ -35,6 +35,10 @@ impl Session {
                 (&modify.table, &[Update, Select])
             }
             PlanKind::Modify(modify) => (&modify.table, &[Delete, Select]),
+            PlanKind::Merge(merge) => {
+                merge.actions.iter().try_for_each(|action| self.authorize_plan(action))?;
+                (&merge.table, &[Select])
+            }
             PlanKind::CopyIn(copy) if copy.is_restore() => {
                 return self.require_superuser("restore a backup");
             }

@@ -1,28 +1,32 @@
 //! Inserts a stream of batches, for `COPY FROM` and `INSERT ... SELECT`.
 //!
 //! Few rows become ordinary operations. Many become compressed blocks, which travel on the bulk
-//! origin and take a fraction of the memory until the commit.
+//! origin and take a fraction of the memory until the commit. Those of a [large write](super::staging)
+//! are committed as soon as they are complete.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, FixedSizeBinaryArray, RecordBatch};
 use arrow::compute::concat_batches;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use rumordb_catalog::Privilege;
 use rumordb_storage::BlockBuilder;
-use rumordb_transaction::{Reservation, check_transaction_size, measure_blocks};
+use rumordb_transaction::{Reservation, measure_blocks};
 use rumordb_types::array::build_array;
 use rumordb_types::provenance::measure_values;
-use rumordb_types::{Block, ColumnType, MutationBody, Operation, SqlResult, Value};
+use rumordb_types::{Block, ColumnType, MutationBody, Operation, SqlResult, TableSchema, Value};
 
 use super::Session;
 use super::memory::wait_for_free_memory;
 use super::outcome::BatchStream;
+use super::row_writer::build_chunk;
+use super::staging::{SourceRows, StagedGeneration};
 use crate::copy::{CopyDecoder, CopyInPlan};
 use crate::node::Node;
-use crate::plan::{Bindings, Cell, ColumnMapping};
+use crate::plan::{Bindings, Cell, ColumnMapping, Operand};
 use crate::values::{Argument, Row, convert_column_array, read_rows};
 
 /// The row count from which a statement writes blocks.
@@ -82,15 +86,25 @@ impl Session {
         if plan.updates_existing_rows() {
             return self.update_from_batches(&plan.mapping, batches, plan.is_restore()).await;
         }
-        self.insert_batches(plan.mapping.clone(), batches).await
+        if self.is_new_and_empty(&plan.mapping.table) {
+            return self.fill_table(plan.mapping.clone(), SourceRows::Stream(batches)).await;
+        }
+        self.write_batches(plan.mapping.clone(), batches, None).await
     }
 
-    /// Inserts `batches`, which have the columns of `mapping`, and returns the number of rows.
-    pub(super) async fn insert_batches(
+    /// Inserts `batches`, which have the columns of `mapping`, and returns the number of rows. With
+    /// `staging`, it does what [`Self::stage_rows`] describes.
+    pub(super) async fn write_batches(
         &mut self,
         mapping: Arc<ColumnMapping>,
         batches: BatchStream,
+        staging: Option<&mut Option<StagedGeneration>>,
     ) -> SqlResult<usize> {
+        let mut staging = staging.filter(|_| self.node.store.is_none());
+        let max_input_bytes = match staging {
+            Some(_) => BLOCK_INPUT_BYTES.min(self.node.replication.get_max_commit_size() / 2),
+            None => BLOCK_INPUT_BYTES,
+        };
         let mut batches = slice_for_defaults(&mapping, batches);
         let (mut pending, mut row_count) = (PendingRows::default(), 0);
         while let Some(batch) = batches.try_next().await? {
@@ -100,12 +114,22 @@ impl Session {
             pending.batch_byte_count += measure_batch(&batch);
             pending.batches.push(batch);
             // With little free memory, the blocks are smaller.
-            let is_full = pending.batch_byte_count >= BLOCK_INPUT_BYTES
+            let is_full = pending.batch_byte_count >= max_input_bytes
                 || self.node.replication.check_commit_size(pending.batch_byte_count).is_err()
                 || pending.reserve_memory(&self.node).is_err();
             if is_full || row_count >= MIN_BULK_ROW_COUNT {
                 self.encode_batches(&mapping, &mut pending, is_full).await?;
             }
+            match staging.as_deref_mut() {
+                Some(generation) => self.commit_blocks(&mapping, &mut pending, generation).await?,
+                None if is_full => self.check_blocks_fit(&mut pending)?,
+                None => {}
+            }
+        }
+        if let Some(generation @ Some(_)) = staging {
+            self.encode_batches(&mapping, &mut pending, true).await?;
+            self.commit_blocks(&mapping, &mut pending, generation).await?;
+            return Ok(row_count);
         }
         let body = if pending.blocks.is_empty() && row_count < MIN_BULK_ROW_COUNT {
             let batches = pending.batches;
@@ -118,6 +142,7 @@ impl Session {
             )
         } else {
             self.encode_batches(&mapping, &mut pending, true).await?;
+            self.check_blocks_fit(&mut pending)?;
             // The commit copies the blocks.
             wait_for_free_memory(&self.node, measure_blocks(&pending.blocks)).await?;
             MutationBody::Blocks(pending.blocks)
@@ -142,8 +167,7 @@ impl Session {
                 .run_conversion(measure_batch(&batch), move || read_rows(batch.columns()))
                 .await?;
             byte_count += batch_rows.iter().map(|row| measure_values(row)).sum::<usize>();
-            check_transaction_size(byte_count)?;
-            reservation.resize_buffer(&self.node, byte_count)?;
+            self.reserve_statement_memory(&mut reservation, byte_count)?;
             rows.extend(batch_rows);
         }
         Ok(rows)
@@ -184,7 +208,10 @@ impl Session {
         let (shared_mapping, bindings, byte_count) =
             (mapping.clone(), self.build_bindings(&[]), measure_batch(&batch));
         let complete = move || {
-            add_defaults(&shared_mapping, &batch, &computed, &bindings, earlier_row_count + 1)
+            let ColumnMapping { table, targets, defaults, .. } = &*shared_mapping;
+            let mapping = (&*table.schema, &targets[..], &defaults[..]);
+            let values = (&computed[..], generate_first_hidden_key());
+            add_defaults(mapping, &batch, values, &bindings, Some(earlier_row_count + 1))
         };
         let batch = self.node.run_conversion(byte_count, complete).await?;
         for condition in &mapping.conditions {
@@ -217,11 +244,31 @@ impl Session {
         }
         pending.blocks.extend(blocks);
         pending.batch_byte_count = 0;
-        pending.reserve_memory(&self.node)?;
-        self.node.replication.check_commit_size(measure_blocks(&pending.blocks))?;
-        check_transaction_size(
-            self.transaction.writes.get_byte_count() + measure_blocks(&pending.blocks),
-        )
+        Ok(())
+    }
+
+    /// Fails unless the transaction can hold the blocks of `pending` until its commit.
+    fn check_blocks_fit(&self, pending: &mut PendingRows) -> SqlResult<()> {
+        let byte_count = measure_blocks(&pending.blocks);
+        self.reserve_statement_memory(&mut pending.reservation, byte_count)?;
+        self.check_statement_fits_commit(byte_count)
+    }
+
+    /// Moves the blocks of `pending`, if it has any, to a chunk of `generation`.
+    async fn commit_blocks(
+        &mut self,
+        mapping: &ColumnMapping,
+        pending: &mut PendingRows,
+        generation: &mut Option<StagedGeneration>,
+    ) -> SqlResult<()> {
+        if pending.blocks.is_empty() {
+            return Ok(());
+        }
+        let target = self.open_generation(&mapping.table, generation).await?;
+        let may_replace = self.has_privilege(&mapping.table, Privilege::Update);
+        let chunk = build_chunk(std::mem::take(&mut pending.blocks), may_replace);
+        target.token = target.commit_chunk(&self.node.replication, chunk).await?;
+        Ok(())
     }
 }
 
@@ -245,18 +292,21 @@ fn slice_for_defaults(mapping: &ColumnMapping, batches: BatchStream) -> BatchStr
     batches.map_ok(slice_batch).try_flatten().boxed()
 }
 
-fn add_defaults(
-    mapping: &ColumnMapping,
+/// Returns the stored form of `batch`, which has the columns `targets` of `schema`.
+pub(super) fn add_defaults(
+    (schema, targets, defaults): (&TableSchema, &[usize], &[(usize, Cell)]),
     batch: &RecordBatch,
-    computed: &[ArrayRef],
+    (computed, first_hidden_key): (&[ArrayRef], u128),
     bindings: &Bindings,
-    first_row_number: usize,
+    first_row_number: Option<usize>,
 ) -> SqlResult<RecordBatch> {
-    let schema = &mapping.table.schema;
-    let mut arrays =
-        mapping.targets.iter().copied().zip(batch.columns().iter().cloned()).collect_vec();
-    for &(column, ref cell) in &mapping.defaults {
+    let mut arrays = targets.iter().copied().zip(batch.columns().iter().cloned()).collect_vec();
+    for &(column, ref cell) in defaults {
         let array = match cell {
+            Cell::Operand(Operand::RandomUuid) if schema.columns[column].is_hidden => {
+                let keys = (first_hidden_key..).take(batch.num_rows()).map(u128::to_be_bytes);
+                Arc::new(FixedSizeBinaryArray::try_from_iter(keys)?)
+            }
             Cell::Computed(index) => computed[*index].clone(),
             Cell::Operand(operand) => {
                 let values = (0..batch.num_rows())
@@ -271,10 +321,17 @@ fn add_defaults(
     }
     arrays.sort_by_key(|(column, _)| *column);
     let convert_array = |(column, array): &(usize, ArrayRef)| {
-        convert_column_array(schema, *column, array, Some(first_row_number), bindings.time_zone)
+        convert_column_array(schema, *column, array, first_row_number, bindings.time_zone)
     };
     let arrays = arrays.iter().map(convert_array).collect::<SqlResult<_>>()?;
     Ok(RecordBatch::try_new(schema.to_arrow(), arrays)?)
+}
+
+/// Returns the first of consecutive hidden keys: 40 bits of the milliseconds, 64 random ones, and 24 zeros.
+/// Such keys compress, and their range overlaps few older segments, so storage skips its search for equal keys.
+pub(super) fn generate_first_hidden_key() -> u128 {
+    let milliseconds = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    milliseconds << 88 | u128::from(rand::random::<u64>()) << 24
 }
 
 /// Returns the size of the values of `batch`. Its buffers may be parts of one larger allocation.

@@ -164,8 +164,8 @@ impl Session {
             return Ok(None);
         }
         let (columns, source) = if plan.has_data {
-            let rows = self.run_query(&plan.query, arguments, Vec::new()).await?;
-            (rows.columns, Some(rows.source))
+            let source = self.open_write_source(&plan.query, arguments).await?;
+            (source.columns, Some(source.rows))
         } else {
             (
                 self.bind_query(plan.query.clone(), arguments.clone(), Vec::new()).await?.columns,
@@ -188,8 +188,7 @@ impl Session {
             self.create_table(name, definition, &plan.options, nonce, plan.if_not_exists).await?;
         let Some(source) = source else { return Ok(None) };
         let mapping = ColumnMapping::build(&table, list_visible_columns(&table.schema))?;
-        let batches = self.node.run_stream(source.into_stream());
-        self.insert_batches(mapping.into(), batches).await.map(Some)
+        self.fill_table(mapping.into(), source).await.map(Some)
     }
 
     async fn drop_relations(&mut self, plan: &DropPlan) -> SqlResult<()> {

@@ -29,8 +29,8 @@ use super::modify::expand_row;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::query::{build_indexed_input, build_row_input};
 use crate::plan::{
-    AssignmentPlan, Bindings, Cell, ConflictAction, ConflictUpdate, InsertPlan, InsertSource,
-    Returning,
+    AssignmentPlan, Bindings, Cell, ColumnMapping, ConflictAction, ConflictUpdate, InsertPlan,
+    InsertSource, Returning,
 };
 use crate::values::{
     Row, add_location, check_assigned_columns, check_column_value, extract_key, format_value,
@@ -82,14 +82,14 @@ impl Session {
                         .await?
                         .columns;
                 let mapping = mapping.fit_source(columns.len(), *has_column_list)?;
-                let result = self
-                    .run_query(&mapping.cast_source(query, &columns)?, arguments, Vec::new())
-                    .await?;
-                let batches = self.node.run_stream(result.source.into_stream());
+                let query = mapping.cast_source(query, &columns)?;
                 if plan.on_conflict.is_none() && plan.returning.is_none() {
-                    let row_count = Box::pin(self.insert_batches(mapping, batches)).await?;
+                    let row_count =
+                        Box::pin(self.insert_query_rows(mapping, query, arguments)).await?;
                     return Ok(Outcome::Completed(format!("INSERT 0 {row_count}")));
                 }
+                let result = self.run_query(&query, arguments, Vec::new()).await?;
+                let batches = self.node.run_stream(result.source.into_stream());
                 defaults =
                     list_default_columns(schema, &plan.discardable_columns, &mapping.targets);
                 Box::pin(self.collect_rows(mapping, batches)).await?
@@ -117,6 +117,28 @@ impl Session {
         self.record_omitted_rows(schema, &writes.operations).await;
         self.buffer_writes(&plan.table, MutationBody::Operations(writes.operations))?;
         Ok(outcome)
+    }
+
+    /// Inserts any number of rows of `query`, and returns that number.
+    async fn insert_query_rows(
+        &mut self,
+        mapping: Arc<ColumnMapping>,
+        query: Arc<ast::Statement>,
+        arguments: &Arguments,
+    ) -> SqlResult<usize> {
+        let table = &mapping.table;
+        if self.is_new_and_empty(table) {
+            let source = self.open_write_source(&query, arguments).await?;
+            return self.fill_table(mapping, source.rows).await;
+        }
+        let result = self.run_query(&query, arguments, Vec::new()).await?;
+        let batches = self.node.run_stream(result.source.into_stream());
+        let cause = match self.write_batches(mapping.clone(), batches, None).await {
+            Err(error) => error,
+            result => return result,
+        };
+        self.insert_rows_by_copy((table, "INSERT", cause), (mapping.clone(), query), arguments)
+            .await
     }
 
     /// Returns the command tag of a statement with `writes`, or its `RETURNING` rows.

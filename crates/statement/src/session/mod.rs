@@ -23,6 +23,7 @@ mod indexes;
 mod insert;
 mod key_list;
 mod memory;
+mod merge;
 mod missing_ddl;
 mod modify;
 mod outcome;
@@ -41,6 +42,7 @@ mod rewrite;
 mod role_settings;
 mod roles;
 mod row_size;
+mod row_writer;
 mod scan_conditions;
 mod scan_results;
 mod schemas;
@@ -48,9 +50,11 @@ mod search_path;
 mod settings;
 mod skipped_writes;
 mod snapshot;
+mod staging;
 mod staleness;
 mod statement_memory;
 mod stores;
+mod table_copy;
 mod temporary;
 mod token_catalog;
 mod transaction;
@@ -93,6 +97,7 @@ pub use backup::describe_backup_call;
 pub use control::describe_show;
 pub use outcome::{BatchStream, Notice, Outcome, RowSource, Rows};
 pub use preparation::{PreparedStatement, UnparsedStatement};
+pub use row_writer::write_task_rows;
 pub use settings::Settings;
 pub use statement_memory::{MemoryShare, StatementMemory};
 pub use temporary::{TemporarySchemas, run_temporary_table_cleanup};
@@ -220,7 +225,12 @@ impl Session {
                 self.node.replication.check_serving()?;
             }
             let mutation_count = self.transaction.writes.get_mutation_count();
+            let savepoint = matches!(plan.kind, PlanKind::Ddl(_)).then(|| self.create_savepoint());
             match self.execute_plan(&plan, &arguments).await {
+                Err(error) if retry.allows_write_restart(&error) => {
+                    savepoint.inspect(|savepoint| self.restore_savepoint(savepoint));
+                    Box::pin(self.prepare_write_restart(&error)).await;
+                }
                 // DDL that has changed the catalog would conflict with itself in a second attempt.
                 result if self.transaction.writes.get_mutation_count() > mutation_count => {
                     return result;
@@ -256,7 +266,7 @@ impl Session {
     async fn execute_plan(&mut self, plan: &Plan, arguments: &Arguments) -> SqlResult<Outcome> {
         self.authorize_plan(&plan.kind)?;
         // The constants of a write follow its arguments, so a missing one must not be looked up.
-        if matches!(plan.kind, PlanKind::Insert(_) | PlanKind::Modify(_))
+        if matches!(plan.kind, PlanKind::Insert(_) | PlanKind::Modify(_) | PlanKind::Merge(_))
             && plan.parameter_count > arguments.len()
         {
             return Err(build_undefined_parameter_error(&format!("${}", plan.parameter_count)));
@@ -290,6 +300,11 @@ impl Session {
                 let outcome = Box::pin(self.execute_modify(modify, arguments)).await?;
                 self.record_statement_write(&plan.kind, mutation_count);
                 self.record_cleanup(modify, mutation_count);
+                Ok(outcome)
+            }
+            PlanKind::Merge(merge) => {
+                let outcome = Box::pin(self.execute_merge(merge, arguments)).await?;
+                self.record_statement_write(&plan.kind, mutation_count);
                 Ok(outcome)
             }
             PlanKind::DeleteConflicts(query) => {
@@ -338,6 +353,7 @@ fn find_write_target(plan: &PlanKind) -> Option<(&CatalogTable, bool)> {
             Some((&insert.table, has_query || insert.on_conflict.is_some()))
         }
         PlanKind::Modify(modify) => Some((&modify.table, true)),
+        PlanKind::Merge(merge) => Some((&merge.table, true)),
         PlanKind::CopyIn(copy) => Some((&copy.mapping.table, copy.updates_existing_rows())),
         _ => None,
     }

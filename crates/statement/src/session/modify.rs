@@ -20,12 +20,14 @@ use rumordb_transaction::{
 };
 use rumordb_types::provenance::measure_values;
 use rumordb_types::{
-    Assignment, MutationBody, Operation, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Assignment, MutationBody, Operation, RetryReason, SqlError, SqlResult, SqlState, TableSchema,
+    Value,
 };
 
 use super::insert::{Writes, yield_periodically};
+use super::table_copy::measure_encoding;
 use super::{Arguments, BatchStream, Outcome, Session};
-use crate::plan::{AssignmentPlan, Bindings, ModifyPlan};
+use crate::plan::{AssignmentPlan, Bindings, ModifyPlan, PlanKind};
 use crate::values::{
     Argument, Row, build_projected_batch, check_assigned_columns, describe_columns, extract_key,
     format_value, read_rows,
@@ -36,7 +38,7 @@ use crate::values::{
 pub(super) struct Modification {
     pub writes: Writes,
     /// The rows whose key changes. They are inserted after all old keys are deleted.
-    moved_rows: Vec<Operation>,
+    pub moved_rows: Vec<Operation>,
     /// The listed keys whose rows the statement may have missed. They do not count as rows.
     skipped_keys: Vec<Operation>,
 }
@@ -54,7 +56,17 @@ impl Session {
         let (Modification { mut writes, moved_rows, skipped_keys }, returned_schema) =
             match self.modify_by_key(plan, arguments).await? {
                 Some(result) => result,
-                None => self.modify_by_scan(plan, arguments).await?,
+                None => match (self.modify_by_scan(plan, arguments).await, &plan.matched_rows) {
+                    (Err(cause), Some(rows)) => {
+                        let (write, actions) =
+                            ((&plan.table, command, cause), [PlanKind::Modify(plan.clone())]);
+                        let row_count =
+                            Box::pin(self.change_rows_by_copy(write, rows, &actions, arguments))
+                                .await?;
+                        return Ok(Outcome::Completed(format!("{command} {row_count}")));
+                    }
+                    (result, _) => result?,
+                },
             };
         for operations in [&writes.operations, &moved_rows] {
             self.check_operations(schema, &plan.conditions, operations).await?;
@@ -187,8 +199,11 @@ impl Session {
         reservation: &mut Reservation,
         byte_count: usize,
     ) -> SqlResult<()> {
-        check_transaction_size(self.transaction.writes.get_byte_count() + byte_count)?;
-        reservation.resize_buffer(&self.node, byte_count)
+        let mark_error = |error: SqlError| error.with_retry_reason(RetryReason::LargeWrite);
+        check_transaction_size(self.transaction.writes.get_byte_count() + byte_count)
+            .map_err(mark_error)?;
+        let result = reservation.resize_buffer(&self.node, byte_count);
+        result.map_err(|error| self.classify_memory_error(error, byte_count))
     }
 
     /// Returns the columns of `plans` with a sum whose amount turns out to depend on the row.
@@ -254,9 +269,14 @@ impl Session {
         let mut parts = self.node.convert_stream(batches, convert_batch);
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
-        while let Some((size, Modification { writes, moved_rows, .. })) = parts.try_next().await? {
+        let mut encoded_size = 0;
+        while let Some(part) = parts.next().await {
+            let (size, Modification { writes, moved_rows, .. }) =
+                part.map_err(|error| self.classify_memory_error(error, byte_count))?;
             byte_count += size;
             self.reserve_statement_memory(&mut reservation, byte_count)?;
+            encoded_size += measure_encoding(&writes.operations) + measure_encoding(&moved_rows);
+            self.check_statement_fits_commit(encoded_size)?;
             modification.writes.operations.extend(writes.operations);
             modification.writes.returned_rows.extend(writes.returned_rows);
             modification.moved_rows.extend(moved_rows);

@@ -17,11 +17,12 @@ use rumordb_transaction::{Access, RowReservation, TableIndex};
 use rumordb_types::hash::hash_key;
 use rumordb_types::provenance::measure_values;
 use rumordb_types::{
-    Cut, Distribution, PartitionId, SqlResult, SqlState, TableId, TableSchema, Value,
+    Cut, Distribution, PartitionId, SqlError, SqlResult, SqlState, TableId, TableSchema, Value,
 };
 
 use super::cut::{LATE_REPLY_TIME, ReadKind};
 use super::scan_results::collect_scanned_keys;
+use super::staging::{SourceRows, WriteSource};
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
 use crate::plan::query::{BoundQuery, QueryContext, SettingChange};
@@ -82,6 +83,27 @@ impl Session {
     ) -> BoxFuture<'a, SqlResult<Rows>> {
         let command =
             if matches!(**query, ast::Statement::Query(_)) { "SELECT" } else { "EXPLAIN" };
+        let convert_source = move |WriteSource { columns, rows }| match rows {
+            SourceRows::Stream(batches) => {
+                Ok(Rows { columns, source: RowSource::Stream(batches), command })
+            }
+            SourceRows::Deferred(..) => {
+                Err(SqlError::internal("a query was deferred without a limit"))
+            }
+        };
+        self.start_query(query, arguments, inputs, None)
+            .map(move |source| convert_source(source?))
+            .boxed()
+    }
+
+    /// Does the same, unless [`QueryRequest::min_deferred_bytes`] defers the query.
+    pub(super) fn start_query<'a>(
+        &'a mut self,
+        query: &Arc<ast::Statement>,
+        arguments: &Arguments,
+        inputs: Vec<RecordBatch>,
+        min_deferred_bytes: Option<usize>,
+    ) -> BoxFuture<'a, SqlResult<WriteSource>> {
         let (query, arguments) = (query.clone(), arguments.clone());
         async move {
             let connection = self.get_connection().clone();
@@ -128,7 +150,9 @@ impl Session {
             if !bound.stored_tables.is_empty() || registration.has_many_open_queries() {
                 self.node.running_queries.check_query_count().await?;
             }
-            let request = self.build_query_request(&bound).await?;
+            let min_deferred_bytes = min_deferred_bytes.filter(|_| bound.signal_call.is_none());
+            let request =
+                QueryRequest { min_deferred_bytes, ..self.build_query_request(&bound).await? };
             let names = bound.list_relation_names();
             let accesses = self.classify_accesses(&bound);
             let output =
@@ -157,12 +181,16 @@ impl Session {
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);
             }
+            if let Some(query) = output.deferred {
+                let rows = SourceRows::Deferred(query.into(), registration);
+                return Ok(WriteSource { columns: bound.columns, rows });
+            }
             let mut batches = registration.attach_rows(batches);
             if let Some((index, signal)) = bound.signal_call {
                 batches = self.send_signals(batches, index, signal);
             }
-            let source = RowSource::Stream(collect_scanned_keys(batches, accesses));
-            Ok(Rows { columns: bound.columns, source, command })
+            let rows = SourceRows::Stream(collect_scanned_keys(batches, accesses));
+            Ok(WriteSource { columns: bound.columns, rows })
         }
         .boxed()
     }
@@ -329,7 +357,12 @@ impl Session {
             shrink_row(key, row);
             reservation.add_row(&node, row)
         };
-        let rows = if kind == ReadKind::BeforeWrite {
+        let rows = if let Some(cut) = self.find_staging_cut(table.schema.id) {
+            let staging_plan = self.build_fixed_read_plan(cut);
+            executor
+                .read_rows(&table.schema, keys, &staging_plan, LOOKUP_TIMEOUT, &visit_row)
+                .await?
+        } else if kind == ReadKind::BeforeWrite {
             executor.read_reachable_rows(&table.schema, keys, &read_plan, &visit_row).await?
         } else {
             let lookup =
@@ -433,6 +466,7 @@ impl Session {
             uncommitted,
             share: self.get_settings().get_resource_share(),
             deadline: self.snapshot.deadline,
+            min_deferred_bytes: None,
         })
     }
 
@@ -512,7 +546,10 @@ impl Session {
                 Ok((build_table_overlay(&index)?, index))
             };
             let (overlay, index) = self.node.run_conversion(byte_count, build_overlay).await?;
-            overlays.extend((index.get_key_count() > 0).then(|| (id, Arc::new(overlay))));
+            let overlay =
+                TableOverlay { staging_cut: self.find_staging_cut(id).cloned(), ..overlay };
+            let has_writes = index.get_key_count() > 0 || overlay.staging_cut.is_some();
+            overlays.extend(has_writes.then(|| (id, Arc::new(overlay))));
             self.transaction.writes.store_index(id, index);
         }
         Ok(overlays)

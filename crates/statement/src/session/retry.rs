@@ -18,13 +18,27 @@ use crate::system::cancel_abandoned_queries;
 /// Just after a heal, gossip needs a moment to bring the frontier of the other side.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_COUNT: u32 = 20;
+/// The next attempt of a large write must find a failed node down, to give it no task.
+const WRITE_RESTART_DELAY: Duration = Duration::from_secs(2);
+const MAX_WRITE_RESTART_COUNT: u32 = 3;
 
 /// The repetitions of one statement.
 pub(super) struct CutRetry {
     /// Whether an earlier statement has fixed the cut of the transaction.
     is_cut_fixed: bool,
     retry_count: u32,
+    write_restart_count: u32,
     original_token: Option<Cut>,
+}
+
+impl CutRetry {
+    /// Returns whether `error` has interrupted a large write that may start again, and counts that restart.
+    pub fn allows_write_restart(&mut self, error: &SqlError) -> bool {
+        let is_allowed = error.retry_reason == Some(RetryReason::InterruptedWrite)
+            && self.write_restart_count < MAX_WRITE_RESTART_COUNT;
+        self.write_restart_count += u32::from(is_allowed);
+        is_allowed
+    }
 }
 
 impl Session {
@@ -32,23 +46,26 @@ impl Session {
         CutRetry {
             is_cut_fixed: self.transaction.cut.is_some(),
             retry_count: 0,
+            write_restart_count: 0,
             original_token: None,
         }
     }
 
     /// Returns why a statement that has failed with `error` may succeed in another attempt.
     pub(super) fn find_retry_reason(&self, error: &SqlError) -> Option<RetryReason> {
-        error.retry_reason.or(match error.state {
-            SqlState::UNDEFINED_TABLE
-            | SqlState::UNDEFINED_COLUMN
-            | SqlState::INVALID_SCHEMA_NAME => Some(RetryReason::UnknownName),
-            // Too many values for a table are a syntax error.
-            SqlState::SYNTAX_ERROR if self.catalog_sync.is_lagging => {
-                Some(RetryReason::UnknownName)
-            }
-            SqlState::OUT_OF_MEMORY => Some(RetryReason::OutOfMemory),
-            _ => None,
-        })
+        error.retry_reason.filter(|&reason| reason != RetryReason::LargeWrite).or(
+            match error.state {
+                SqlState::UNDEFINED_TABLE
+                | SqlState::UNDEFINED_COLUMN
+                | SqlState::INVALID_SCHEMA_NAME => Some(RetryReason::UnknownName),
+                // Too many values for a table are a syntax error.
+                SqlState::SYNTAX_ERROR if self.catalog_sync.is_lagging => {
+                    Some(RetryReason::UnknownName)
+                }
+                SqlState::OUT_OF_MEMORY => Some(RetryReason::OutOfMemory),
+                _ => None,
+            },
+        )
     }
 
     /// Removes the cause of `error`, with which `plan` has failed, and returns whether it could.
@@ -70,8 +87,15 @@ impl Session {
             Some(RetryReason::DiscardedRows | RetryReason::DiscardedTable) => {
                 self.advance_cut(retry).await
             }
-            None => false,
+            Some(RetryReason::InterruptedWrite | RetryReason::LargeWrite) | None => false,
         })
+    }
+
+    /// Prepares the next attempt of a large write that has failed with `error`.
+    pub(super) async fn prepare_write_restart(&mut self, error: &SqlError) {
+        self.add_notice(format!("{error}; it starts again"));
+        tokio::time::sleep(WRITE_RESTART_DELAY).await;
+        self.start_snapshot();
     }
 
     /// Adds the newest frontier to the token and returns true, unless the statement must keep its cut.

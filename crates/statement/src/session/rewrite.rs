@@ -1,4 +1,5 @@
-//! Copies the rows of a table to new storage, for `VACUUM FULL` and some forms of `ALTER TABLE`.
+//! Copies the rows of a table to new storage, for `VACUUM FULL`, some forms of `ALTER TABLE`, and
+//! the writes that do not fit in one commit.
 //!
 //! The transaction removes the old rows, as `TRUNCATE` or `DROP TABLE` does, and inserts the copies. No
 //! lock can keep writers out, so its commit asks all nodes for writes that the copy lacks, and fails if
@@ -14,8 +15,9 @@ use rumordb_maintenance::wait_for_acknowledged_commits;
 use rumordb_storage::{WriteFilter, WriteSummary};
 use rumordb_types::{HybridTimestamp, SqlError, SqlResult, SqlState, VersionVector};
 
+use super::staging::SourceRows;
 use super::views::list_dependent_views;
-use super::{Arguments, Rows, Session};
+use super::{Arguments, Session};
 use crate::parser::parse_query;
 use crate::parser::syntax::{TableName, quote_relation_name};
 use crate::plan::ColumnMapping;
@@ -100,11 +102,9 @@ impl Session {
         table: &CatalogTable,
         command: &'static str,
         source_catalog: Option<Arc<Catalog>>,
-    ) -> SqlResult<Rows> {
-        let shared_version = self.find_shared_version(table);
-        let query =
-            build_query(&format!("SELECT * FROM {}", quote_relation_name(&table.sql_name)))?;
-        let rows = self.run_query(&query, &Arguments::default(), Vec::new()).await?;
+    ) -> SqlResult<SourceRows> {
+        let query = build_copy_query(table)?;
+        let rows = self.open_write_source(&query, &Arguments::default()).await?.rows;
         if self
             .snapshot
             .catalog
@@ -113,17 +113,27 @@ impl Session {
         {
             return Err(build_use_error(table, command));
         }
+        let rewritten = self.describe_rewrite(table, command, source_catalog);
+        self.scope.rewritten_tables.extend(rewritten);
+        Ok(rows)
+    }
+
+    /// Returns what the commit must check if the next mutation removes the rows of `table`.
+    pub(super) fn describe_rewrite(
+        &self,
+        table: &CatalogTable,
+        command: &'static str,
+        source_catalog: Option<Arc<Catalog>>,
+    ) -> Option<RewrittenTable> {
         let mutation_index = self.transaction.writes.get_mutation_count();
         let read_cut = self.transaction.cut.as_ref().unwrap_or(&self.token).vector.clone();
-        let rewritten = shared_version.map(|table| RewrittenTable {
+        self.find_shared_version(table).map(|table| RewrittenTable {
             mutation_index,
             command,
             table,
             read_cut,
             source_catalog,
-        });
-        self.scope.rewritten_tables.extend(rewritten);
-        Ok(rows)
+        })
     }
 
     /// Inserts the `rows` of [`Self::start_rewrite`] into `table`, in which the column with the index
@@ -131,17 +141,10 @@ impl Session {
     pub(super) async fn insert_copied_rows(
         &mut self,
         table: &Arc<CatalogTable>,
-        rows: Rows,
+        rows: SourceRows,
         retyped_column: Option<usize>,
     ) -> SqlResult<()> {
-        let mut mapping = ColumnMapping::build(table, list_visible_columns(&table.schema))?;
-        // Concurrent updates can have left a row that violates a `CHECK`, so only those are evaluated
-        // whose result the new type can change.
-        mapping.conditions.retain(|condition| {
-            retyped_column.is_some_and(|index| condition.columns.contains(&index))
-        });
-        let batches = self.node.run_stream(rows.source.into_stream());
-        self.insert_batches(mapping.into(), batches).await.map(drop)
+        self.fill_table(build_copy_mapping(table, retyped_column.as_slice())?, rows).await.map(drop)
     }
 
     /// Fails if the commit of the open transaction would remove a write that one of its copies lacks.
@@ -211,6 +214,25 @@ impl Session {
         })?;
         Ok(summaries.iter().any(|&summary| summary != WriteSummary::Unchanged))
     }
+}
+
+/// Returns the query of all rows of `table`.
+pub(super) fn build_copy_query(table: &CatalogTable) -> SqlResult<Arc<ast::Statement>> {
+    build_query(&format!("SELECT * FROM {}", quote_relation_name(&table.sql_name)))
+}
+
+/// Returns the mapping of copied rows of `table`, in which only `changed_columns` may have new values.
+pub(super) fn build_copy_mapping(
+    table: &Arc<CatalogTable>,
+    changed_columns: &[usize],
+) -> SqlResult<Arc<ColumnMapping>> {
+    let mut mapping = ColumnMapping::build(table, list_visible_columns(&table.schema))?;
+    // Concurrent updates can have left a row that violates a `CHECK`, so only those are evaluated
+    // whose result can change.
+    mapping.conditions.retain(|condition| {
+        condition.columns.iter().any(|column| changed_columns.contains(column))
+    });
+    Ok(mapping.into())
 }
 
 pub(super) fn build_query(sql: &str) -> SqlResult<Arc<ast::Statement>> {

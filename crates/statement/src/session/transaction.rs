@@ -18,6 +18,7 @@ use rumordb_types::{
 
 use super::read_tracking::ReplicaReader;
 use super::rewrite::RewrittenTable;
+use super::staging::StagedGeneration;
 use super::{Session, Settings};
 use crate::parser::TransactionStatement;
 
@@ -58,7 +59,9 @@ pub(super) struct TransactionScope {
     /// The privilege ids of the tables with `ON COMMIT DROP`.
     pub tables_to_drop: Vec<TableId>,
     pub rewritten_tables: Vec<RewrittenTable>,
-    savepoints: Vec<NamedSavepoint>,
+    /// The generations that its large writes have filled, also those of discarded statements.
+    pub staged_generations: Vec<StagedGeneration>,
+    savepoints: Vec<(String, Arc<SessionSavepoint>)>,
 }
 
 /// Whether a session is in a transaction block.
@@ -73,8 +76,8 @@ pub enum BlockState {
     Failed,
 }
 
-struct NamedSavepoint {
-    name: String,
+/// A state of the open transaction to which the session can return.
+pub(super) struct SessionSavepoint {
     state: Savepoint,
     catalog: Option<Arc<Catalog>>,
     tables_to_drop: Vec<TableId>,
@@ -146,7 +149,7 @@ impl Session {
                 self.check_transaction_is_usable()?;
                 let index = self.find_savepoint(&name)?;
                 // As in PostgreSQL, the access mode that a savepoint has set ends with it.
-                let was_read_only = self.scope.savepoints[index].settings.current.is_read_only();
+                let was_read_only = self.scope.savepoints[index].1.settings.current.is_read_only();
                 if self.get_settings().is_read_only() != was_read_only {
                     Arc::make_mut(&mut self.settings.current).keep_access_mode(was_read_only);
                 }
@@ -256,6 +259,7 @@ impl Session {
             dropped_names,
             created_schemas,
             cut_pin: _cut_pin,
+            mut staged_generations,
             block,
             ..
         } = std::mem::take(&mut self.scope);
@@ -275,6 +279,7 @@ impl Session {
                 .await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
             self.ddl_history.record_reloads(mutations);
+            Box::pin(self.prepare_adoptions(&mut staged_generations, mutations)).await?;
             catalog.retire_removed_generations(mutations, SystemClock.get_unix_microseconds())?;
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
@@ -340,24 +345,32 @@ impl Session {
     fn add_savepoint(&mut self, name: String) -> SqlResult<()> {
         self.check_transaction_is_usable()?;
         self.check_transaction_block_is_open("savepoints")?;
-        self.scope.savepoints.push(NamedSavepoint {
-            name,
+        self.scope.savepoints.push((name, self.create_savepoint().into()));
+        Ok(())
+    }
+
+    pub(super) fn create_savepoint(&self) -> SessionSavepoint {
+        SessionSavepoint {
             state: self.transaction.create_savepoint(),
             catalog: self.scope.catalog.clone(),
             tables_to_drop: self.scope.tables_to_drop.clone(),
             dropped_names: self.scope.dropped_names.clone(),
             created_schemas: self.scope.created_schemas.clone(),
             settings: self.settings.clone(),
-        });
-        Ok(())
+        }
     }
 
     fn roll_back_to_savepoint(&mut self, name: &str) -> SqlResult<()> {
         let index = self.find_savepoint(name)?;
-        let scope = &mut self.scope;
-        scope.savepoints.truncate(index + 1);
+        self.scope.savepoints.truncate(index + 1);
         self.cursors.roll_back_to_savepoint(index);
-        let savepoint = &scope.savepoints[index];
+        self.restore_savepoint(&self.scope.savepoints[index].1.clone());
+        self.scope.block = BlockState::Open;
+        Ok(())
+    }
+
+    pub(super) fn restore_savepoint(&mut self, savepoint: &SessionSavepoint) {
+        let scope = &mut self.scope;
         self.transaction.roll_back_to_savepoint(&savepoint.state, &mut self.read_set);
         let mutation_count = self.transaction.writes.get_mutation_count();
         scope.deleted_conflicts.retain(|_, index| *index < mutation_count);
@@ -367,19 +380,15 @@ impl Session {
         scope.tables_to_drop.clone_from(&savepoint.tables_to_drop);
         scope.dropped_names.clone_from(&savepoint.dropped_names);
         scope.created_schemas.clone_from(&savepoint.created_schemas);
-        scope.block = BlockState::Open;
         self.settings = savepoint.settings.clone();
-        Ok(())
     }
 
     fn find_savepoint(&self, name: &str) -> SqlResult<usize> {
         self.check_transaction_block_is_open("savepoints")?;
-        self.scope.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(
-            || {
-                let message = format!("savepoint \"{name}\" does not exist");
-                SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
-            },
-        )
+        self.scope.savepoints.iter().rposition(|(other, _)| other == name).ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
     }
 
     pub(super) fn check_transaction_block_is_open(&self, feature: &str) -> SqlResult<()> {

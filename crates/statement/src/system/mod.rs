@@ -9,7 +9,7 @@ mod remote;
 mod replication;
 mod table_sizes;
 
-pub use activity::RunningQueries;
+pub use activity::{QueryRegistration, RunningQueries};
 pub use conflicts::{ConflictCursors, ConflictSource, ConflictTable, stream_local_conflicts};
 pub use connections::{ConnectionRegistry, ConnectionState, RoleFilter, Signal};
 pub use history::{QueryHistory, StatementRecord};

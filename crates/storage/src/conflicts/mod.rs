@@ -124,7 +124,7 @@ fn visit_derived_conflicts(
     }
     let is_selected = |id: TableId| match filter.purged_generations {
         Some(ids) => ids.contains(&id) && catalog.find_drop(id).is_none(),
-        None => !SWEEPABLE_TABLE_IDS.contains(&id),
+        None => !SWEEPABLE_TABLE_IDS.contains(&id) && !catalog.is_staged(id),
     };
     for table in replica.tables.values().filter(|table| is_selected(table.schema.id)) {
         let new_name =

@@ -87,7 +87,8 @@ impl<'a> SweepPreparation<'a> {
             Ok(())
         })?;
         let declared_catalog = replica.build_catalog(cut);
-        for (&id, table) in replica.tables.iter().filter(|(id, _)| !is_internal_table(**id)) {
+        let may_have_conflicts = |id| !is_internal_table(id) && !self.catalog.is_staged(id);
+        for (&id, table) in replica.tables.iter().filter(|(id, _)| may_have_conflicts(**id)) {
             let retired = self.catalog.find_retired_generation(id);
             let retired = retired.map(|found| found.join_read_cuts());
             let Some(seen) = retired.as_ref().or(self.catalog.find_drop(id)) else { continue };

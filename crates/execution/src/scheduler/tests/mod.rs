@@ -21,6 +21,7 @@ fn build_partition_stage(layout: &Layout, consumer: StageIndex, is_gathered: boo
     let candidates = layout.partitions.iter().map(|partition| partition.replicas[..].into());
     let descriptor = StageDescriptor {
         key_readers: Vec::new(),
+        has_sink: false,
         candidates: candidates.collect(),
         is_balanced: true,
         affinity_stage: None,
@@ -38,6 +39,7 @@ fn build_partition_stage(layout: &Layout, consumer: StageIndex, is_gathered: boo
 fn build_last_stage() -> ModelStage {
     let descriptor = StageDescriptor {
         key_readers: Vec::new(),
+        has_sink: false,
         candidates: vec![[COORDINATOR].into()],
         is_balanced: true,
         affinity_stage: None,

@@ -42,16 +42,17 @@ async fn load_of_a_replicated_table_stays_within_the_memory_limit() {
 }
 
 #[tokio::test]
-async fn transaction_too_large_to_replicate_within_the_memory_limit_is_refused() {
+async fn insert_too_large_for_one_commit_stays_within_the_memory_limit() {
     let cluster = Cluster::start_with_options(3, 3, MEMORY_LIMIT_MIB, &[]).await;
     let client = cluster.connect_client(0).await;
     query_rows(&client, "CREATE TABLE notes (id BIGINT PRIMARY KEY, note TEXT)").await;
-    for (row_count, expected) in [(1_500_000, "54000"), (600_000, "")] {
+    // The first statement is one commit, and the second copies the table.
+    for range in ["1, 600000", "600001, 2100000"] {
         let sql = format!(
-            "INSERT INTO notes SELECT id, md5(id::text) FROM generate_series(1, {row_count}) AS id"
+            "INSERT INTO notes SELECT id, md5(id::text) FROM generate_series({range}) AS id"
         );
-        assert_eq!(query_outcome(&client, &sql).await, expected);
+        assert_eq!(query_outcome(&client, &sql).await, "");
     }
-    assert_eq!(query_outcome(&client, "SELECT count(*) FROM notes").await, "600000");
+    assert_eq!(query_outcome(&client, "SELECT count(*) FROM notes").await, "2100000");
     assert_peak_memory_within_limit(&cluster, MEMORY_LIMIT_MIB);
 }

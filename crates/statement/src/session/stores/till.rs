@@ -33,6 +33,7 @@ pub(super) fn check_till_plan(plan: &PlanKind) -> SqlResult<()> {
         PlanKind::CopyIn(copy) if copy.updates_existing_rows() => "a COPY that updates rows",
         PlanKind::Modify(modify) if modify.assignments.is_some() => "UPDATE",
         PlanKind::Modify(_) => "DELETE",
+        PlanKind::Merge(_) => "MERGE",
         PlanKind::Ddl(_) => "DDL",
         PlanKind::Control(Control::Show(name)) if is_cluster_setting(name) => name,
         PlanKind::Empty

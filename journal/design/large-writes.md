@@ -1,0 +1,44 @@
+# Large writes, and MERGE
+
+## Problem
+
+A transaction was one commit, which its node held in memory. So a `CREATE TABLE AS` of a few million rows failed with `54000`, and with it
+every large dbt model. The rows must be written by many commits, and still appear at once, and once each.
+
+## Staged generations
+
+`TRUNCATE` already gives a table a new *generation* of storage, atomically. A large write fills a generation before the table gets it:
+
+1. A commit declares the generation. No name refers to it.
+2. The tasks that compute the rows commit them as *chunks* of blocks, on the bulk lane, exactly as the loader's commits are applied.
+3. The statement waits until all chunks are published.
+4. The transaction's commit adopts the generation, and depends on the chunks.
+
+Replication, anti-entropy and scans are unchanged. The node that has declared a generation sweeps it if nothing adopts it.
+
+| option | why not |
+| --- | --- |
+| chunks of one commit, published together | anti-entropy and mirrors transfer whole commits, and an unpublished commit delays its node's later ones |
+| ordinary commits that each read removes from its cut | a cut is a version vector, and has no gaps |
+| a filter on a hidden column | every scan pays, and a row could not replace one with its key |
+| all rows through the connection's node | one node's rate. It remains for `COPY`, `ORDER BY`, `CHECK` and computed defaults |
+| retry one task, and delete the rows of its failed attempt | a paused writer can commit after the deletion |
+
+So a task that writes runs at most once: it is not hedged, preempted or retried. After a failure the statement starts again with a new generation, and
+late rows of the old one are swept again. One failure thus costs the whole work so far.
+
+## Tables with rows
+
+Only a whole generation can be adopted. So a large `INSERT`, `UPDATE`, `DELETE` or `MERGE` of a table with rows stages a copy, under the rule that `ALTER TABLE` already had: it
+fails if the table was written meanwhile. That suits a dbt model, and does not suit a large append to a live table. Such an append needs a table of several generations, in scans, merges and conflicts.
+
+## Hidden keys
+
+The first version gave each batch a random prefix and a counter, which compresses. But `CREATE TABLE AS` of 12 million rows then took 37 CPU seconds, against 7 with a primary
+key: every block's range of keys covered all others, so each replica probed every earlier segment for duplicates, in 80% of the time. Now a chunk has one prefix, which starts with the time.
+[Performance](../../docs/performance.md#large-writes) has the result.
+
+## MERGE
+
+Each `WHEN` clause becomes an `UPDATE`, `DELETE` or `INSERT` whose condition excludes the earlier clauses. All read one cut before any writes. One outer join with
+a `CASE` would read the source once, but would need its own analysis of increments, checks, defaults and observed rows. A nondeterministic source is evaluated first, so that the clauses agree.
