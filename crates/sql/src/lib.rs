@@ -62,7 +62,7 @@ pub use optimizer::{
 };
 pub use parameters::{Parameter, build_array_cast, build_bpchar_array_cast};
 pub use pg_type::{
-    ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, PG_TYPES, PgType, REGPROC_OID, list_io_functions,
+    ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, PG_TYPES, PgType, JSONB_OID, REGPROC_OID, list_io_functions,
     resolve_type_oid,
 };
 pub use planning::{

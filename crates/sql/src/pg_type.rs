@@ -20,6 +20,8 @@ pub(crate) const REGTYPE_OID: u32 = 2206;
 /// The type of a string literal whose context implies none.
 pub(crate) const UNKNOWN_OID: u32 = 705;
 pub(crate) const JSON_OID: u32 = 114;
+/// The OID of the type `jsonb`.
+pub const JSONB_OID: u32 = 3802;
 const FIRST_FUNCTION_OID: u32 = 10_000;
 /// The name of an input or output function is a prefix for its type and one of these.
 pub const IO_FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
@@ -91,6 +93,7 @@ declare_types! {
     oidvector 30 1013 -1 'A' BigInt;
     record 2249 2287 -1 'P' BigInt;
     anyarray 2277 0 -1 'P' Text;
+    jsonb 3802 3807 -1 'U' Text;
 }
 
 impl PgType {
@@ -141,7 +144,7 @@ impl PgType {
     /// Returns the start of the names of its input and output functions. ADBC identifies a type by them.
     pub fn format_function_prefix(&self) -> String {
         match (self.name, self.category) {
-            ("json" | "numeric" | "pg_node_tree" | "uuid", _) | (_, 'D' | 'P' | 'T') => {
+            ("json" | "jsonb" | "numeric" | "pg_node_tree" | "uuid", _) | (_, 'D' | 'P' | 'T') => {
                 format!("{}_", self.name)
             }
             _ => self.name.to_owned(),
@@ -174,7 +177,7 @@ pub fn resolve_type_oid(data_type: &ast::DataType) -> SqlResult<u32> {
     let resolve_element = |data_type: &ast::DataType| {
         let found = match data_type {
             ast::DataType::Custom(name, _) => PgType::find_by_name(name),
-            ast::DataType::Regclass | ast::DataType::JSON => {
+            ast::DataType::Regclass | ast::DataType::JSON | ast::DataType::JSONB => {
                 PgType::find_by_name(&vec![ast::Ident::new(data_type.to_string())].into())
             }
             _ => None,
@@ -183,9 +186,11 @@ pub fn resolve_type_oid(data_type: &ast::DataType) -> SqlResult<u32> {
     };
     Ok(match data_type {
         ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
-            match resolve_element(element)?.array_oid {
-                0 => return Err(SqlError::unsupported(format_args!("type {data_type}"))),
-                array_oid => array_oid,
+            match resolve_element(element)? {
+                PgType { array_oid: 0, .. } | PgType { oid: JSON_OID | JSONB_OID, .. } => {
+                    return Err(SqlError::unsupported(format_args!("type {data_type}")));
+                }
+                found => found.array_oid,
             }
         }
         _ => resolve_element(data_type)?.oid,

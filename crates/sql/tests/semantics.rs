@@ -169,7 +169,7 @@ async fn planning_errors_have_postgres_states() {
 async fn missing_features_are_refused() {
     check_queries(&[
         ("factorial(5)", "0A000"),
-        ("json_agg(x ORDER BY x) FROM (VALUES (1)) t(x)", "0A000"),
+        ("xmlagg(x ORDER BY x) FROM (VALUES (1)) t(x)", "0A000"),
         ("pg_sleep(1)", "0A000"),
         ("1 << 4", "0A000"),
         ("to_char(1, 'RN')", "0A000"),

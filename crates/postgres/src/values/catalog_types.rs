@@ -4,18 +4,22 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray};
 use bytes::BufMut;
-use rumordb_sql::{PgType, REGPROC_OID, assign_array, list_io_functions};
+use rumordb_sql::{JSONB_OID, PgType, REGPROC_OID, assign_array, list_io_functions};
 use rumordb_types::{ColumnType, SqlError, SqlResult};
 
-/// Returns the binary forms of `texts`, if `type_oid` is that of `regproc` or of a vector.
+/// The byte before the text in the binary form of a `jsonb`.
+pub(super) const JSONB_VERSION: u8 = 1;
+
+/// Returns the binary forms of `texts`, if `type_oid` is that of `jsonb`, `regproc` or a vector.
 pub(super) fn encode_catalog_texts(texts: &ArrayRef, type_oid: u32) -> SqlResult<Option<ArrayRef>> {
     let element_type =
         PgType::find_by_oid(type_oid).and_then(|found| found.0.find_vector_element());
-    if element_type.is_none() && type_oid != REGPROC_OID {
+    if element_type.is_none() && !matches!(type_oid, JSONB_OID | REGPROC_OID) {
         return Ok(None);
     }
     let encode_text = |text| match element_type {
         Some(element_type) => encode_vector(text, element_type),
+        None if type_oid == JSONB_OID => Ok([&[JSONB_VERSION], str::as_bytes(text)].concat()),
         None => encode_function_name(text),
     };
     let texts = assign_array(texts, ColumnType::Text)?;

@@ -18,6 +18,7 @@ use super::call::fail_undefined_function;
 use super::catalog::OID;
 use super::comparison::{build_comparison_key, build_order_key, select_by_order};
 use super::display_scale::derive_extreme_scale;
+use super::json::split_json_name;
 use super::typed::{BIGINT, BOOLEAN, DOUBLE_PRECISION, INTEGER, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, build_unsupported_error};
 use crate::functions::decimal::{MAX_EXACT_PRODUCT_SCALE, find_decimal_size};
@@ -31,7 +32,7 @@ use crate::sql_type::QUOTIENT_COLUMN_TYPE;
 const MAX_NARROW_PRECISION: u8 = 14;
 /// The same for a sum of at most 76 digits.
 const MAX_SQUARED_PRECISION: u8 = 33;
-const OTHER_NAMES: [&str; 22] = [
+const OTHER_NAMES: [&str; 26] = [
     "approx_count_distinct",
     "array_agg",
     "avg",
@@ -43,6 +44,10 @@ const OTHER_NAMES: [&str; 22] = [
     "count",
     "every",
     "grouping",
+    "json_agg",
+    "json_object_agg",
+    "jsonb_agg",
+    "jsonb_object_agg",
     "max",
     "max_by",
     "median",
@@ -112,6 +117,15 @@ impl Binder<'_> {
         };
         let unordered = AggregateOptions { order_by: Vec::new(), ..options.clone() };
         let (expression, sql_type) = match (name, &arguments[..]) {
+            ("count", [value]) if types[0].is_json() && !options.is_distinct => {
+                (self.build_aggregate(name, vec![value.expression.clone()], &unordered)?, BIGINT)
+            }
+            (_, [value]) if let Some((json_type, "agg")) = split_json_name(name) => {
+                return self.build_json_aggregate(json_type, None, value, options);
+            }
+            (_, [key, value]) if let Some((json_type, "object_agg")) = split_json_name(name) => {
+                return self.build_json_aggregate(json_type, Some(key), value, options);
+            }
             ("count", [value]) => (
                 self.build_aggregate(
                     "count",
@@ -134,7 +148,7 @@ impl Binder<'_> {
                     options,
                 );
             }
-            ("min" | "max", [value]) if types[0] != BOOLEAN => {
+            ("min" | "max", [value]) if types[0] != BOOLEAN && !types[0].is_json() => {
                 // These types have no aggregates of their own.
                 let value = match value.sql_type {
                     known if known.is_character() && !known.is_blank_padded() => {

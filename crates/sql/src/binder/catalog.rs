@@ -12,16 +12,15 @@ use rumordb_types::{ColumnType, SqlState};
 use super::coercion::compute_conversion_cost;
 use super::literal::evaluate_constant;
 use super::scope::{Relation, Scope, ScopeColumn};
-use super::typed::{BIGINT, BOOLEAN, INTEGER, SqlType, TEXT, Typed};
+use super::typed::{BIGINT, INTEGER, SqlType, TEXT, Typed};
 use super::{Binder, build_unsupported_error, fail};
 use crate::functions::catalog::LOOK_UP;
-use crate::pg_type::{JSON_OID, OID_TYPE_OID, RECORD_OID, REGPROC_OID, REGTYPE_OID};
+use crate::pg_type::{OID_TYPE_OID, RECORD_OID, REGPROC_OID, REGTYPE_OID};
 use crate::{resolve_type_oid, wrap_error};
 
 const RECORD: SqlType = SqlType::Catalog(RECORD_OID);
 pub(super) const OID: SqlType = SqlType::Catalog(OID_TYPE_OID);
 pub(super) const REGTYPE: SqlType = SqlType::Catalog(REGTYPE_OID);
-const JSON: SqlType = SqlType::Catalog(JSON_OID);
 
 /// Iterates over the parameter list and the expression of each defined function called `name`.
 fn list_definitions(name: &str) -> impl Iterator<Item = (&'static str, &'static str)> {
@@ -94,9 +93,6 @@ impl Binder<'_> {
                 let pairs = self.resolver.list_catalog_pairs(table, key_columns, value_column);
                 self.look_up_value(&pairs.map_err(wrap_error)?, keys).map(Some)
             }
-            ("json_build_object", _) if arguments.len().is_multiple_of(2) => {
-                self.build_json_object(arguments).map(Some)
-            }
             ("_pg_expandarray", [array]) => self.expand_array(array).map(Some),
             _ => self.call_defined_function(name, arguments),
         }
@@ -113,9 +109,6 @@ impl Binder<'_> {
             _ if source == target => None,
             _ if [source, target].contains(&RECORD) => {
                 return build_unsupported_error("this use of a record");
-            }
-            JSON if !value.expression.as_literal().is_some_and(|literal| literal.is_null()) => {
-                return build_unsupported_error("type json");
             }
             SqlType::Catalog(_)
                 if target.to_base_type() == BIGINT && (target == OID || !source.is_character()) =>
@@ -238,41 +231,6 @@ impl Binder<'_> {
         let append_part =
             |text, part| self.apply_binary_operator(text, &BinaryOperator::StringConcat, part);
         Ok(parts.into_iter().try_fold(Typed::from_scalar(""), append_part)?.expression)
-    }
-
-    fn build_json_object(&self, arguments: &[Typed]) -> Result<Typed> {
-        /// As in PostgreSQL. The result is a tree with levels for each argument.
-        const MAX_ARGUMENT_COUNT: usize = 100;
-        if arguments.len() > MAX_ARGUMENT_COUNT {
-            let message =
-                format!("cannot pass more than {MAX_ARGUMENT_COUNT} arguments to a function");
-            return super::fail(rumordb_types::SqlState(*b"54023"), message);
-        }
-        let quote_text = |value: &Typed| {
-            self.call_function("quote_json", vec![self.convert_value(value.clone(), TEXT)?])
-        };
-        let mut parts = vec![lit("{")];
-        for (key, value) in arguments.iter().tuples() {
-            let text = match value.sql_type {
-                BOOLEAN | JSON => self.convert_value(value.clone(), TEXT)?,
-                known @ (SqlType::Scalar(_) | SqlType::Numeric { .. })
-                    if known.is_exact_number() =>
-                {
-                    self.convert_value(value.clone(), TEXT)?
-                }
-                known if known.is_character() => quote_text(value)?,
-                other => {
-                    return build_unsupported_error(format_args!(
-                        "json_build_object of type {other}"
-                    ));
-                }
-            };
-            parts.extend((parts.len() > 1).then(|| lit(", ")));
-            let text = self.call_datafusion("coalesce", vec![text.expression, lit("null")])?;
-            parts.extend([quote_text(key)?.expression, lit(" : "), text]);
-        }
-        parts.push(lit("}"));
-        Ok(Typed::new(self.call_datafusion("concat", parts)?, JSON))
     }
 
     /// Returns the set of records `(x, n)` of each element of `array` and its position.

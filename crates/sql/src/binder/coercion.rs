@@ -32,6 +32,7 @@ enum Category {
 
 fn classify_type(sql_type: SqlType) -> (Category, u32) {
     match sql_type.to_base_type() {
+        _ if sql_type.is_json() => (Category::Other(sql_type), 0),
         SqlType::Scalar(SmallInt) => (Category::Number, 0),
         SqlType::Scalar(Integer) => (Category::Number, 1),
         SqlType::Scalar(BigInt) => (Category::Number, 2),
@@ -113,6 +114,9 @@ impl Binder<'_> {
     /// Converts `value` to `target` with an explicit cast, except that no text is truncated.
     pub(super) fn convert_value(&self, value: Typed, target: SqlType) -> Result<Typed> {
         check_lower_bound(&value, target)?;
+        if value.sql_type != target && (value.sql_type.is_json() || target.is_json()) {
+            return self.convert_json(value, target);
+        }
         if let Some(converted) = self.convert_catalog_value(&value, target)? {
             return Ok(converted);
         }

@@ -16,9 +16,10 @@ use super::expression::{check_operation_count, check_repetition};
 use super::long_array::LongArray;
 use super::operator::fail_undefined_operator;
 use super::scope::Scope;
-use super::typed::{DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, TIMESTAMP_TZ, Typed};
+use super::typed::{DOUBLE_PRECISION, INTERVAL, JSON, JSONB, SqlType, TEXT, TIMESTAMP_TZ, Typed};
 use super::{Binder, build_unsupported_error, fail};
 use crate::TimeZone;
+use crate::functions::builtin::find_row_function;
 use crate::functions::decimal::find_decimal_size;
 use crate::functions::internal::InternalFunction;
 use crate::functions::ordering::{INTERVAL_LENGTH, PACKED_INTERVAL};
@@ -45,6 +46,11 @@ pub(super) fn convert_comparison_operator(operator: &BinaryOperator) -> Option<O
 pub(super) fn build_comparison_key(value: Typed) -> Result<Expr> {
     match value.sql_type {
         INTERVAL => InternalFunction::OrderKey.build_call(vec![value.expression], &INTERVAL_LENGTH),
+        JSON => fail(SqlState::UNDEFINED_FUNCTION, "type json has no equality or ordering operator"),
+        JSONB => {
+            let function = find_row_function("compute_json_order_key").expect("it is declared");
+            Ok(function.call(vec![value.expression]))
+        }
         SqlType::PaddedText => Ok(rtrim(vec![value.expression])),
         SqlType::Array(ColumnType::Interval) => build_order_key(value),
         _ => Ok(value.expression),

@@ -180,6 +180,7 @@ impl Binder<'_> {
             {
                 self.call_numeric_function(name, arguments)
             }
+            _ if let Some(call) = self.call_json_function(name, &arguments)? => Ok(call),
             _ if let Some(call) = self.call_regex_function(name, &arguments)? => Ok(call),
             _ if let Some(call) = self.call_array_function(name, &arguments)? => Ok(call),
             _ if let Some(call) = self.call_catalog_function(name, &arguments)? => Ok(call),
@@ -257,6 +258,7 @@ impl Binder<'_> {
             _ if sql_type.to_arrow().is_list() => {
                 build_unsupported_error(format_args!("{name} of arrays"))
             }
+            _ if sql_type.is_json() => build_unsupported_error(format_args!("{name} of {sql_type}")),
             // Equal values of these types can differ.
             _ if sql_type.needs_comparison_key() || sql_type.to_arrow().is_floating() => {
                 let arguments = [vec![lit(name == "greatest")], values.clone()].concat();

@@ -22,6 +22,7 @@ mod group_keys;
 mod grouping;
 mod guard_condition;
 mod inherited_order;
+mod json;
 mod key_subquery;
 mod lateral_filters;
 mod limit;
@@ -152,7 +153,7 @@ impl<'a> Binder<'a> {
                 is_untyped: sql_type == SqlType::Unknown,
                 is_zero_based: matches!(sql_type, SqlType::ZeroBasedArray(_)),
                 storage_type: match sql_type {
-                    SqlType::PaddedText => None,
+                    SqlType::PaddedText | typed::JSON | typed::JSONB => None,
                     SqlType::RoundedNumeric => Some(QUOTIENT_COLUMN_TYPE),
                     SqlType::Numeric { scale, .. } if scale > UNCONSTRAINED_NUMERIC_SCALE => {
                         Some(QUOTIENT_COLUMN_TYPE)

@@ -117,6 +117,15 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         use BinaryOperator::*;
         let predicate = match operator {
+            _ if (left.sql_type.is_json() || right.sql_type.is_json())
+                && convert_comparison_operator(operator).is_none()
+                && !matches!(operator, And | Or | PGCustomBinaryOperator(_)) =>
+            {
+                return self.apply_json_operator(left, operator, right);
+            }
+            Arrow | LongArrow | HashArrow | HashLongArrow => {
+                return fail_undefined_operator(left.sql_type, &operator.to_string(), right.sql_type);
+            }
             Plus => return self.compute_arithmetic(left, Operator::Plus, right),
             Minus => return self.compute_arithmetic(left, Operator::Minus, right),
             Multiply => return self.compute_arithmetic(left, Operator::Multiply, right),

@@ -18,18 +18,25 @@ use itertools::Itertools;
 
 use super::call::{fail_undefined_function, split_function_name};
 use super::grouping::replace_subexpressions;
+use super::json::split_json_name;
 use super::naming::normalize_identifier;
-use super::scope::{Relation, Scope};
+use super::scope::{Relation, Scope, ScopeColumn, Visibility};
 use super::temporal_call::build_zone_literal;
 use super::typed::{BIGINT, INTERVAL, SqlType, TIMESTAMP, TIMESTAMP_TZ, Typed};
 use super::{Binder, build_unsupported_error};
 use crate::TimeZone;
 use crate::functions::internal::InternalFunction;
 
-const SET_FUNCTION_NAMES: [&str; 8] = [
+const SET_FUNCTION_NAMES: [&str; 14] = [
     "_pg_expandarray",
     "generate_series",
     "generate_subscripts",
+    "json_array_elements",
+    "json_array_elements_text",
+    "json_object_keys",
+    "jsonb_array_elements",
+    "jsonb_array_elements_text",
+    "jsonb_object_keys",
     "pg_partition_ancestors",
     "regexp_matches",
     "regexp_split_to_table",
@@ -145,14 +152,19 @@ impl Binder<'_> {
             columns: Vec::new(),
             at: None,
         });
+        // The column of these functions has a name of its own, and the table's name also refers to it.
+        let has_named_result = split_json_name(&name).is_some_and(|parts| parts.1.starts_with("array_elements"));
         if values.len() == 1 {
-            name = normalize_identifier(&alias.name);
+            name = if has_named_result { "value".into() } else { normalize_identifier(&alias.name) };
         }
         let mut items = values.iter().map(|value| (name.clone(), value.clone())).collect_vec();
         if *has_ordinality {
-            let numbers = values.into_iter().map(|value| match value.expression {
-                Expr::Unnest(call) => self.number_elements(*call.expr, BIGINT),
-                _ => Ok(Typed::from_scalar(1i64)),
+            let numbers = values.into_iter().map(|value| {
+                // A function can convert each element of its list.
+                match list_set_calls([&value.expression]).pop() {
+                    Some(Expr::Unnest(call)) => self.number_elements(*call.expr, BIGINT),
+                    _ => Ok(Typed::from_scalar(1i64)),
+                }
             });
             items.push((
                 "ordinality".into(),
@@ -165,7 +177,13 @@ impl Binder<'_> {
             &mut expressions,
             usize::MAX,
         )?;
-        self.project_items(plan, items)?.apply_alias(Some(&alias))
+        let mut relation = self.project_items(plan, items)?.apply_alias(Some(&alias))?;
+        let name = normalize_identifier(&alias.name);
+        if has_named_result && !*has_ordinality && relation.columns[0].name != name {
+            let column = relation.columns[0].clone();
+            relation.columns.push(ScopeColumn { name, visibility: Visibility::Hidden, ..column });
+        }
+        Ok(relation)
     }
 
     /// Expands the rows of `input` by the calls in the first `source_count` of `expressions`, and

@@ -7,6 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use rumordb_types::ColumnType;
 
+use crate::pg_type::{JSON_OID, JSONB_OID};
 use crate::sql_type::{ROUNDED_NUMERIC, format_base_name, has_undeclared_scale};
 use crate::{PgType, find_column_type};
 
@@ -39,6 +40,8 @@ pub(super) const BOOLEAN: SqlType = SqlType::Scalar(ColumnType::Boolean);
 pub(super) const INTEGER: SqlType = SqlType::Scalar(ColumnType::Integer);
 pub(super) const BIGINT: SqlType = SqlType::Scalar(ColumnType::BigInt);
 pub(super) const DOUBLE_PRECISION: SqlType = SqlType::Scalar(ColumnType::DoublePrecision);
+pub(super) const JSON: SqlType = SqlType::Catalog(JSON_OID);
+pub(super) const JSONB: SqlType = SqlType::Catalog(JSONB_OID);
 pub(super) const TEXT: SqlType = SqlType::Scalar(ColumnType::Text);
 pub(super) const TIMESTAMP: SqlType = SqlType::Scalar(ColumnType::Timestamp);
 pub(super) const TIMESTAMP_TZ: SqlType = SqlType::Scalar(ColumnType::TimestampTz);
@@ -150,7 +153,12 @@ impl SqlType {
     }
 
     pub(super) fn is_character(self) -> bool {
-        self.to_arrow().is_string()
+        self.to_arrow().is_string() && !self.is_json()
+    }
+
+    /// Returns whether this is `json` or `jsonb`.
+    pub(super) fn is_json(self) -> bool {
+        matches!(self, JSON | JSONB)
     }
 
     /// Returns whether this is CHAR, with or without a length.
@@ -161,6 +169,7 @@ impl SqlType {
     /// Returns whether equal values can differ in Arrow, so that operators must compare their keys.
     pub(super) fn needs_comparison_key(self) -> bool {
         matches!(self, INTERVAL | Self::PaddedText | Self::Array(ColumnType::Interval))
+            || self.is_json()
     }
 
     /// Returns whether a grouping must keep a value of each group beside its key. It reads -0 as 0.

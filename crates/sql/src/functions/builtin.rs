@@ -77,6 +77,7 @@ fn list_builtins() -> impl Iterator<Item = &'static Builtin> {
         formatting::BUILTINS,
         super::hashing::BUILTINS,
         interval::BUILTINS,
+        super::json::BUILTINS,
         local_time::BUILTINS,
         super::letter_case::BUILTINS,
         math::BUILTINS,
@@ -96,8 +97,19 @@ pub(crate) fn list_overloads(name: &str) -> impl Iterator<Item = &'static Builti
     list_builtins().filter(move |builtin| builtin.name == name)
 }
 
+/// Returns the function of the only overload of `name`, for a caller without a session's registry.
+pub(crate) fn find_row_function(name: &str) -> Option<Arc<ScalarUDF>> {
+    build_row_functions(list_overloads(name)).next()
+}
+
 pub(super) fn list_row_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    list_builtins().filter_map(|builtin| {
+    build_row_functions(list_builtins())
+}
+
+fn build_row_functions(
+    builtins: impl Iterator<Item = &'static Builtin>,
+) -> impl Iterator<Item = Arc<ScalarUDF>> {
+    builtins.filter_map(|builtin| {
         if let Implementation::DataFusion(_) = builtin.implementation {
             return None;
         }

@@ -14,6 +14,7 @@ pub(crate) mod formatting;
 mod hashing;
 pub(crate) mod internal;
 pub(crate) mod interval;
+pub(crate) mod json;
 mod letter_case;
 pub(crate) mod local_time;
 pub(crate) mod long_list;

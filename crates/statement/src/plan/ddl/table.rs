@@ -9,7 +9,7 @@ use std::iter::once;
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr, TableConstraint};
 use itertools::Itertools;
 use rumordb_catalog::{ColumnSpecification, TableDefinition};
-use rumordb_sql::{ResultColumn, convert_sql_type, is_default_collation};
+use rumordb_sql::{PgType, ResultColumn, convert_sql_type, is_default_collation};
 use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState, Value};
 
 use crate::id_generator::NEXT_ID_CALL;
@@ -90,9 +90,9 @@ pub fn build_result_columns(
         let name = names.get(index).unwrap_or(&column.name);
         refuse_features(&[(column.find_element_type().is_some(), "a column of an array type")])?;
         let column_type = column.storage_type.ok_or_else(|| {
-            SqlError::unsupported(format_args!(
-                "the column \"{name}\" of type character without a length"
-            ))
+            let found = PgType::find_by_oid(column.type_oid).filter(|found| found.0.is_catalog_type());
+            let type_name = found.map_or("character without a length", |found| found.0.name);
+            SqlError::unsupported(format_args!("the column \"{name}\" of type {type_name}"))
             .with_hint("Cast it to text.")
         })?;
         builder.columns.push(builder.start_column(name.clone(), column_type)?);
