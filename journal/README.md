@@ -105,6 +105,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Settings, limits and shares of roles](design/workload-isolation.md)
 - [Limits of query availability that remain](design/query-availability-limits.md)
 - [Operators for ad-hoc queries](design/adhoc-operators.md)
+- [JSON in expressions, and functions in the language SQL](design/json-and-sql-functions.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)
 - [Caches for two years of sales](design/large-tables.md)
 

@@ -79,6 +79,23 @@ impl Creation {
     }
 }
 
+/// Ends the name of the view that holds a function.
+pub const FUNCTION_NAME_SUFFIX: &str = "()";
+/// Starts the text of such a view, and of no query. The `CREATE FUNCTION` follows.
+pub const FUNCTION_TEXT_PREFIX: &str = "FUNCTION ";
+
+impl crate::CatalogTable {
+    /// Returns the statement that has created this entry, if it is a function.
+    pub fn find_function_text(&self) -> Option<&str> {
+        self.view.as_ref()?.query.text.strip_prefix(FUNCTION_TEXT_PREFIX)
+    }
+
+    /// Returns whether this entry is a function.
+    pub fn is_function(&self) -> bool {
+        self.find_function_text().is_some()
+    }
+}
+
 impl CatalogView {
     /// Returns what `full_name` in the query refers to, unless that is dropped or no dependency.
     pub fn find_source(&self, full_name: &str) -> Option<ViewSource> {

@@ -35,6 +35,7 @@ pub use binder::naming::{
     derive_column_name, is_default_collation, is_keyword_function, normalize_identifier,
 };
 pub use binder::set_function::is_set_function_name;
+pub use binder::sql_function::{FunctionBody, FunctionParameter, SqlFunction};
 pub use cancellation::{check_cancellation, check_planning_limits, run_cancellable};
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};
 pub use dependencies::remove_unused_columns;
@@ -62,8 +63,8 @@ pub use optimizer::{
 };
 pub use parameters::{Parameter, build_array_cast, build_bpchar_array_cast};
 pub use pg_type::{
-    ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, PG_TYPES, PgType, JSONB_OID, REGPROC_OID, list_io_functions,
-    resolve_type_oid,
+    ARRAY_FUNCTION_PREFIX, IO_FUNCTION_SUFFIXES, JSONB_OID, PG_TYPES, PgType, REGPROC_OID,
+    list_io_functions, resolve_type_oid,
 };
 pub use planning::{
     PlannedQuery, ResultColumn, TableResolver, check_result_width, infer_parameter_types,

@@ -42,6 +42,14 @@ pub trait TableResolver {
         None
     }
 
+    /// Returns the function in the language SQL that a call of `name` can mean.
+    fn find_function(
+        &self,
+        _name: &datafusion::sql::sqlparser::ast::ObjectName,
+    ) -> Option<&crate::SqlFunction> {
+        None
+    }
+
     /// Returns whether only the result columns are needed, and each parameter is a typed NULL.
     fn is_describing(&self) -> bool {
         false

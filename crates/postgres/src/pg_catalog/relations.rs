@@ -56,10 +56,9 @@ impl CatalogRows {
             }
         }
         let name_scope = &context.name_scope;
-        let mut tables = name_scope
-            .catalog
-            .list_tables()
-            .filter(|table| name_scope.is_schema_accessible(&table.sql_name.schema));
+        let mut tables = name_scope.catalog.list_tables().filter(|table| {
+            !table.is_function() && name_scope.is_schema_accessible(&table.sql_name.schema)
+        });
         tables.try_for_each(|table| self.add_table(table, context))
     }
 

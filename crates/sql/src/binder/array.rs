@@ -31,7 +31,9 @@ pub(super) fn find_array_type(element_type: SqlType) -> Result<SqlType> {
             Ok(SqlType::Array(element_type.to_column_type()))
         }
         (SqlType::Catalog(_), Some((found, false)))
-            if found.array_oid != 0 && !has_output_function(element_type) && !element_type.is_json() =>
+            if found.array_oid != 0
+                && !has_output_function(element_type)
+                && !element_type.is_json() =>
         {
             Ok(SqlType::Catalog(found.array_oid))
         }

@@ -99,6 +99,14 @@ fn order_interval_arguments(arguments: &[FunctionArg]) -> Vec<FunctionArg> {
 
 impl Binder<'_> {
     pub(super) fn bind_call(&self, call: &ast::Function, scope: &Scope) -> Result<Typed> {
+        self.choose_function(
+            &call.name,
+            || self.bind_builtin_call(call, scope),
+            |function| self.bind_scalar_function(function, call, scope),
+        )
+    }
+
+    fn bind_builtin_call(&self, call: &ast::Function, scope: &Scope) -> Result<Typed> {
         let Some(window) = &call.over else { return self.bind_call_in_window(call, None, scope) };
         let (window, exclusion) = self.bind_window(window, scope)?;
         self.apply_custom_frames(

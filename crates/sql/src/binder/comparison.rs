@@ -46,7 +46,9 @@ pub(super) fn convert_comparison_operator(operator: &BinaryOperator) -> Option<O
 pub(super) fn build_comparison_key(value: Typed) -> Result<Expr> {
     match value.sql_type {
         INTERVAL => InternalFunction::OrderKey.build_call(vec![value.expression], &INTERVAL_LENGTH),
-        JSON => fail(SqlState::UNDEFINED_FUNCTION, "type json has no equality or ordering operator"),
+        JSON => {
+            fail(SqlState::UNDEFINED_FUNCTION, "type json has no equality or ordering operator")
+        }
         JSONB => {
             let function = find_row_function("compute_json_order_key").expect("it is declared");
             Ok(function.call(vec![value.expression]))

@@ -176,6 +176,15 @@ impl Binder<'_> {
         self.count_relation()?;
         let scope = if is_lateral(factor) { lateral_scope } else { scope };
         match factor {
+            TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. }
+                if self.resolver.find_function(name).is_some() =>
+            {
+                self.choose_function(
+                    name,
+                    || self.bind_table_function(factor, scope),
+                    |function| self.bind_function_table(function, factor, scope),
+                )
+            }
             TableFactor::Table { name, alias, args: Some(_), .. }
                 if split_function_name(name)? == "pg_get_keywords" =>
             {

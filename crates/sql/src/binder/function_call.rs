@@ -258,7 +258,9 @@ impl Binder<'_> {
             _ if sql_type.to_arrow().is_list() => {
                 build_unsupported_error(format_args!("{name} of arrays"))
             }
-            _ if sql_type.is_json() => build_unsupported_error(format_args!("{name} of {sql_type}")),
+            _ if sql_type.is_json() => {
+                build_unsupported_error(format_args!("{name} of {sql_type}"))
+            }
             // Equal values of these types can differ.
             _ if sql_type.needs_comparison_key() || sql_type.to_arrow().is_floating() => {
                 let arguments = [vec![lit(name == "greatest")], values.clone()].concat();

@@ -69,7 +69,8 @@ impl Binder<'_> {
         right: Typed,
     ) -> Result<Typed> {
         let (symbol, json_type) = (operator.to_string(), left.sql_type);
-        let accepts = |value: &Typed, target| compute_conversion_cost(value.sql_type, target).is_some();
+        let accepts =
+            |value: &Typed, target| compute_conversion_cost(value.sql_type, target).is_some();
         let are_binary = accepts(&left, JSONB) && accepts(&right, JSONB);
         let format_array = |array| self.convert_value(self.convert_value(array, TEXT_ARRAY)?, TEXT);
         let is_array = matches!(right.sql_type, SqlType::Unknown | TEXT_ARRAY);
@@ -81,11 +82,14 @@ impl Binder<'_> {
                 let arguments = [left, right, Typed::from_scalar(json_type == JSONB)];
                 self.call_json_primitive("select_json_element", arguments, json_type)?
             }
-            "#>" | "#>>" if json_type.is_json() && is_array => {
-                self.call_json_primitive("select_json_path", [left, format_array(right)?], json_type)?
-            }
+            "#>" | "#>>" if json_type.is_json() && is_array => self.call_json_primitive(
+                "select_json_path",
+                [left, format_array(right)?],
+                json_type,
+            )?,
             "@>" | "<@" if are_binary => {
-                let mut operands = [self.convert_value(left, JSONB)?, self.convert_value(right, JSONB)?];
+                let mut operands =
+                    [self.convert_value(left, JSONB)?, self.convert_value(right, JSONB)?];
                 operands.rotate_left((symbol == "<@").into());
                 self.call_json_primitive("contains_json", operands, BOOLEAN)?
             }
@@ -113,14 +117,18 @@ impl Binder<'_> {
     ) -> Result<Option<Typed>> {
         let Some((json_type, operation)) = split_json_name(name) else { return Ok(None) };
         let fail_undefined = || {
-            fail_undefined_function(name, &arguments.iter().map(|value| value.sql_type).collect_vec())
+            fail_undefined_function(
+                name,
+                &arguments.iter().map(|value| value.sql_type).collect_vec(),
+            )
         };
         let get_operand = || match compute_conversion_cost(arguments[0].sql_type, json_type) {
             Some(_) => self.convert_value(arguments[0].clone(), json_type),
             None => fail_undefined(),
         };
         if arguments.len() > MAX_ARGUMENT_COUNT {
-            let message = format!("cannot pass more than {MAX_ARGUMENT_COUNT} arguments to a function");
+            let message =
+                format!("cannot pass more than {MAX_ARGUMENT_COUNT} arguments to a function");
             return fail(SqlState(*b"54023"), message);
         }
         let result = match (operation, arguments) {
@@ -133,7 +141,8 @@ impl Binder<'_> {
                 let convert_step = |step: &Typed| {
                     Ok(Typed::new(self.require_type(step.clone(), TEXT, name)?, TEXT))
                 };
-                let path = self.build_array(path.iter().map(convert_step).collect::<Result<_>>()?)?;
+                let path =
+                    self.build_array(path.iter().map(convert_step).collect::<Result<_>>()?)?;
                 self.apply_json_operator(get_operand()?, &BinaryOperator::HashArrow, path)?
             }
             ("array_elements" | "array_elements_text", [_]) => {
@@ -207,16 +216,21 @@ impl Binder<'_> {
     fn format_json(&self, value: Typed) -> Result<Expr> {
         let source = value.sql_type;
         if source.find_element_type().is_some() {
-            return build_unsupported_error(format_args!("the conversion of type {source} to JSON"));
+            return build_unsupported_error(format_args!(
+                "the conversion of type {source} to JSON"
+            ));
         }
         let text = Typed::new(self.pad_characters(value)?, TEXT);
         let replace_pattern = |text: Typed, pattern: &str, replacement: &str| {
-            let arguments = vec![text, Typed::from_scalar(pattern), Typed::from_scalar(replacement)];
+            let arguments =
+                vec![text, Typed::from_scalar(pattern), Typed::from_scalar(replacement)];
             self.call_function("regexp_replace", arguments)
         };
         let is_number = source.to_arrow().is_numeric() && !matches!(source, SqlType::Catalog(_));
         let formatted = match source {
-            _ if source.to_arrow().is_floating() => replace_pattern(text, "^(NaN|-?Infinity)$", "\"\\1\"")?,
+            _ if source.to_arrow().is_floating() => {
+                replace_pattern(text, "^(NaN|-?Infinity)$", "\"\\1\"")?
+            }
             _ if is_number || source == BOOLEAN || source.is_json() => text,
             TIMESTAMP | TIMESTAMP_TZ => {
                 let text = replace_pattern(text, "(:[0-9.]+[-+][0-9]{2})$", "\\1:00")?;
@@ -229,7 +243,8 @@ impl Binder<'_> {
 
     /// Returns the text of an element of an array, or with a `key` of a field of an object.
     fn format_member(&self, key: Option<&Typed>, value: &Typed) -> Result<Expr> {
-        let value = self.call_datafusion("coalesce", vec![self.format_json(value.clone())?, lit("null")])?;
+        let value =
+            self.call_datafusion("coalesce", vec![self.format_json(value.clone())?, lit("null")])?;
         let Some(key) = key else { return Ok(value) };
         if key.sql_type.is_json() {
             let message = "the key of a JSON object must be a scalar, not json";
@@ -253,7 +268,8 @@ impl Binder<'_> {
             [member] => member.clone(),
             _ => self.call_datafusion("concat_ws", [vec![lit(", ")], members].concat())?,
         };
-        let mut text = Typed::new(append_text(append_text(lit(opening), members), lit(closing)), TEXT);
+        let mut text =
+            Typed::new(append_text(append_text(lit(opening), members), lit(closing)), TEXT);
         if opening != "[" {
             text = self.call_json_primitive("check_json_keys", [text], TEXT)?;
         }

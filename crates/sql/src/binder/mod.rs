@@ -44,6 +44,7 @@ mod select;
 pub(crate) mod set_function;
 mod set_operation;
 mod source_order;
+pub(crate) mod sql_function;
 mod subquery;
 mod subquery_guards;
 mod temporal_call;

@@ -124,7 +124,11 @@ impl Binder<'_> {
                 return self.apply_json_operator(left, operator, right);
             }
             Arrow | LongArrow | HashArrow | HashLongArrow => {
-                return fail_undefined_operator(left.sql_type, &operator.to_string(), right.sql_type);
+                return fail_undefined_operator(
+                    left.sql_type,
+                    &operator.to_string(),
+                    right.sql_type,
+                );
             }
             Plus => return self.compute_arithmetic(left, Operator::Plus, right),
             Minus => return self.compute_arithmetic(left, Operator::Minus, right),

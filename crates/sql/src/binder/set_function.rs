@@ -153,9 +153,11 @@ impl Binder<'_> {
             at: None,
         });
         // The column of these functions has a name of its own, and the table's name also refers to it.
-        let has_named_result = split_json_name(&name).is_some_and(|parts| parts.1.starts_with("array_elements"));
+        let has_named_result =
+            split_json_name(&name).is_some_and(|parts| parts.1.starts_with("array_elements"));
         if values.len() == 1 {
-            name = if has_named_result { "value".into() } else { normalize_identifier(&alias.name) };
+            name =
+                if has_named_result { "value".into() } else { normalize_identifier(&alias.name) };
         }
         let mut items = values.iter().map(|value| (name.clone(), value.clone())).collect_vec();
         if *has_ordinality {

@@ -203,7 +203,8 @@ fn expand_exponent(text: &str) -> SqlResult<String> {
         number.fractional_digit_count().unsigned_abs() <= MAX_EXPANDED_DIGIT_COUNT as u64
     });
     let number = number.ok_or_else(|| {
-        let message = format!("the JSON number {text:.50} has over {MAX_EXPANDED_DIGIT_COUNT} digits");
+        let message =
+            format!("the JSON number {text:.50} has over {MAX_EXPANDED_DIGIT_COUNT} digits");
         SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
     })?;
     Ok(number.with_scale(number.fractional_digit_count().max(0)).to_plain_string())

@@ -11,6 +11,7 @@ mod copy;
 mod create_table;
 mod cursor;
 mod dialect;
+mod function;
 mod identity;
 mod lexer;
 mod maintenance;
@@ -33,6 +34,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+pub use function::{FunctionStatement, parse_function};
 pub use lexer::{LexedStatement, split_statements};
 pub use maintenance::ReindexTarget;
 pub use prepare::PreparedCommand;
@@ -57,6 +59,7 @@ pub enum Statement {
     CreateTable(Box<ast::CreateTable>, TableOptions),
     Alter(AlterStatement),
     Schema(SchemaStatement),
+    Function(FunctionStatement),
     Store(StoreStatement),
     CreateTableAs(CreateTableAs),
     CreateTableLike(CreateTableLike),
@@ -81,6 +84,10 @@ pub enum Statement {
 /// its highest parameter number.
 pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, usize)> {
     let mut tokens = tokenize_sql(sql)?;
+    // The parameters in a body belong to its function.
+    if let Some(statement) = function::parse_function_statement(sql, &tokens)? {
+        return Ok((Statement::Function(statement), 0));
+    }
     let mut parameter_count = 0;
     for token in &mut tokens {
         if let Token::Placeholder(name) = token {

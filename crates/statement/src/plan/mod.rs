@@ -184,6 +184,7 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
         }
         Statement::Alter(statement) => return DdlPlan::build_alter(statement).map(PlanKind::Ddl),
         Statement::Schema(statement) => return Ok(PlanKind::Ddl(DdlPlan::Schema(statement))),
+        Statement::Function(statement) => return Ok(PlanKind::Ddl(DdlPlan::Function(statement))),
         Statement::LockTables(tables) => {
             return ddl::list_distinct_names(&tables).map(PlanKind::LockTables);
         }

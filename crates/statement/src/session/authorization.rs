@@ -85,7 +85,8 @@ impl Session {
                 )?;
             }
         }
-        query.relations.named.values().try_for_each(|table| self.require_schema_usage(table))?;
+        let mut named = query.relations.named.values().chain(&query.relations.body_relations);
+        named.try_for_each(|table| self.require_schema_usage(table))?;
         let mut reads = query.relations.reads.iter();
         reads.try_for_each(|(table, reader)| {
             self.require_privilege_of(reader, table, Privilege::Select)

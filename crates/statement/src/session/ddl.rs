@@ -15,7 +15,7 @@ use super::cut::ReadKind;
 use super::token_catalog::DdlKind;
 use super::{Arguments, Outcome, Session};
 use crate::parser::syntax::TableName;
-use crate::parser::{Persistence, TableOptions};
+use crate::parser::{FunctionStatement, Persistence, TableOptions};
 use crate::plan::check::{Condition, Rule, plan_checks};
 use crate::plan::ddl::{
     CreateTableAsPlan, DdlPlan, DropPlan, build_result_columns, build_result_table,
@@ -40,6 +40,8 @@ impl Session {
             DdlPlan::RestoreCatalog(_) => "CALL",
             DdlPlan::Alter(plan) => plan.command,
             DdlPlan::Schema(statement) => statement.get_command(),
+            DdlPlan::Function(FunctionStatement::Create { .. }) => "CREATE FUNCTION",
+            DdlPlan::Function(FunctionStatement::Drop { .. }) => "DROP FUNCTION",
             DdlPlan::CreateIndex(_) => "CREATE INDEX",
             DdlPlan::Reindex(_) => "REINDEX",
             DdlPlan::DropIndexes { .. } => "DROP INDEX",
@@ -77,6 +79,7 @@ impl Session {
             DdlPlan::Truncate(names) => self.truncate_tables(names).await?,
             DdlPlan::Alter(plan) => self.alter_relation(plan).await?,
             DdlPlan::Schema(statement) => self.change_schemas(statement).await?,
+            DdlPlan::Function(statement) => Box::pin(self.change_functions(statement)).await?,
             DdlPlan::CreateIndex(plan) => self.create_index(plan)?,
             DdlPlan::Reindex(target) => self.rebuild_indexes(target)?,
             DdlPlan::DropIndexes { names, if_exists } => self.drop_indexes(names, *if_exists)?,
@@ -355,7 +358,8 @@ impl Session {
                         table.columns[index].clone();
                     ResultColumn::new(name, column_type)
                 });
-                context.plan_query(&query, &[], vec![build_batch(&columns.collect_vec(), &[])?])?;
+                let inputs = vec![build_batch(&columns.collect_vec(), &[])?];
+                context.plan_query(&query, &[], inputs)?.relations.refuse_functions("a CHECK")?;
             }
             Ok(())
         };

@@ -58,8 +58,16 @@ impl Session {
         };
         let (operand, query) = self.node.run_planning(plan_default).await?;
         let query = Arc::new(query);
-        let BoundQuery { plan, columns, signal_call, setting_changes, setting_query, .. } =
-            self.bind_query(query.clone(), Arc::default(), Vec::new()).await?;
+        let BoundQuery {
+            plan,
+            columns,
+            signal_call,
+            setting_changes,
+            setting_query,
+            relations,
+            ..
+        } = self.bind_query(query.clone(), Arc::default(), Vec::new()).await?;
+        relations.refuse_functions("a default")?;
         // They would act with the privileges, and in the session, of whoever inserts a row.
         if signal_call.is_some() || !setting_changes.is_empty() || setting_query.is_some() {
             return Err(SqlError::unsupported(

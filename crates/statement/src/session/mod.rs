@@ -18,6 +18,7 @@ mod ddl;
 mod ddl_order;
 mod defaults;
 mod first_catalog;
+pub(crate) mod functions;
 mod identity;
 mod indexes;
 mod insert;

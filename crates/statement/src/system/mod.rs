@@ -312,7 +312,7 @@ pub fn list_usage(node: &Node, usage: Option<&QueryUsage>) -> Vec<Row> {
 
 /// Returns the rows of `system.columns`.
 pub fn list_columns(catalog: &Catalog) -> Vec<Row> {
-    let rows = catalog.list_tables().flat_map(|table| {
+    let rows = catalog.list_tables().filter(|table| !table.is_function()).flat_map(|table| {
         let columns =
             table.definition.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden);
         // The columns of `DISTRIBUTED BY` can be in a hidden key, and then identify no row.

@@ -47,6 +47,7 @@ pub enum DdlPlan {
     RestoreCatalog(String),
     Alter(AlterPlan),
     Schema(SchemaStatement),
+    Function(parser::FunctionStatement),
     CreateIndex(CreateIndexPlan),
     Reindex(crate::parser::ReindexTarget),
     DropIndexes {

@@ -90,10 +90,11 @@ pub fn build_result_columns(
         let name = names.get(index).unwrap_or(&column.name);
         refuse_features(&[(column.find_element_type().is_some(), "a column of an array type")])?;
         let column_type = column.storage_type.ok_or_else(|| {
-            let found = PgType::find_by_oid(column.type_oid).filter(|found| found.0.is_catalog_type());
+            let found =
+                PgType::find_by_oid(column.type_oid).filter(|found| found.0.is_catalog_type());
             let type_name = found.map_or("character without a length", |found| found.0.name);
             SqlError::unsupported(format_args!("the column \"{name}\" of type {type_name}"))
-            .with_hint("Cast it to text.")
+                .with_hint("Cast it to text.")
         })?;
         builder.columns.push(builder.start_column(name.clone(), column_type)?);
     }

@@ -6,6 +6,7 @@
 mod changes;
 mod definitions;
 mod depth;
+mod functions;
 mod rewrite;
 mod set_config;
 mod signal_call;
@@ -33,6 +34,7 @@ use rumordb_sql::{Parameter, ResultColumn, TableResolver, TimeZone, convert_erro
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
 pub use self::changes::{ChangeScan, bind_current_cut, calls_current_cut};
+use self::functions::{FunctionScope, retry_with_functions};
 use self::set_config::{
     extract_setting_changes, extract_setting_query, is_set_config_call,
     replace_calls_with_arguments,
@@ -129,6 +131,18 @@ impl QueryContext {
         arguments: &[Argument],
         inputs: Vec<RecordBatch>,
     ) -> SqlResult<BoundQuery> {
+        retry_with_functions(|functions| {
+            self.plan_query_once(query, arguments, inputs.clone(), functions)
+        })
+    }
+
+    fn plan_query_once(
+        &self,
+        query: &ast::Statement,
+        arguments: &[Argument],
+        inputs: Vec<RecordBatch>,
+        functions: FunctionScope,
+    ) -> SqlResult<BoundQuery> {
         let mut query = query.clone();
         rewrite::substitute_arguments(&mut query, arguments)?;
         let bindings = Bindings {
@@ -141,7 +155,7 @@ impl QueryContext {
         let setting_changes = extract_setting_changes(&mut query, &bindings, &self.settings)?;
         let signal_call = extract_signal_call(&mut query);
         let setting_query = extract_setting_query(&mut query)?;
-        let relations = expand_views(&mut query, self)?;
+        let relations = expand_views(&mut query, self, functions)?;
 
         let resolver = Resolver::new(self, &relations, inputs);
         let mut planned = rumordb_sql::plan_query(&self.state, query, &resolver)?;
@@ -186,11 +200,12 @@ impl QueryContext {
             parameters.iter().map(|known| known.as_ref().map(|known| known.oid)).collect();
         replace_calls_with_arguments(&mut query);
         extract_signal_call(&mut query);
-        let relations = expand_views(&mut query, self)?;
-
-        let resolver = Resolver::new(self, &relations, inputs);
-        let types =
-            rumordb_sql::infer_parameter_types(&self.state, query, &resolver, &known_types)?;
+        let types = retry_with_functions(|functions| {
+            let mut query = query.clone();
+            let relations = expand_views(&mut query, self, functions)?;
+            let resolver = Resolver::new(self, &relations, inputs.clone());
+            rumordb_sql::infer_parameter_types(&self.state, query, &resolver, &known_types)
+        })?;
         for index in indices {
             if let Some(oid) = types[index] {
                 parameters[index] = ParameterType::from_oid(oid, false)?;
@@ -336,6 +351,10 @@ impl TableResolver for Resolver<'_> {
 
     fn find_view_columns(&self, name: &TableReference) -> Option<&[(String, Option<usize>)]> {
         self.relations.find_table(name.schema())?.1.as_deref()
+    }
+
+    fn find_function(&self, name: &ast::ObjectName) -> Option<&rumordb_sql::SqlFunction> {
+        Some(&self.relations.functions.get(&name.to_string())?.1)
     }
 
     fn is_describing(&self) -> bool {

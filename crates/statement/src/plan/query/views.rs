@@ -12,10 +12,11 @@ use itertools::Itertools;
 use rumordb_catalog::{
     CatalogTable, CatalogView, PUBLIC_SCHEMA, Privilege, RelationName, SchemaPrivilege,
 };
-use rumordb_sql::{BARRIER_MARKER, FENCE_MARKER};
+use rumordb_sql::{BARRIER_MARKER, FENCE_MARKER, SqlFunction};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::QueryContext;
+use super::functions::FunctionScope;
 use super::table_references::{set_table_name, visit_table_references};
 use crate::limits::{MAX_VIEW_BYTES, MAX_VIEW_DEPTH, check_complexity};
 use crate::parser::syntax::{self, TableName};
@@ -44,11 +45,25 @@ pub struct Relations {
     pub system_reads: Vec<(SystemTable, Principal)>,
     /// The scans of the calls of `rumordb.changes`.
     pub change_scans: Vec<super::ChangeScan>,
+    /// The tables, views and functions that the body of a function names.
+    pub body_relations: Vec<Arc<CatalogTable>>,
+    /// The functions at any depth, by the text of their names in the calls.
+    pub(super) functions: BTreeMap<String, (Arc<CatalogTable>, SqlFunction)>,
     /// Each reference to a stored table.
     pub(super) tables: Vec<(Arc<CatalogTable>, Option<ViewColumns>)>,
 }
 
 impl Relations {
+    /// Fails if the query calls a function of the catalog, which could change or be dropped after `subject`.
+    pub fn refuse_functions(&self, subject: &str) -> SqlResult<()> {
+        match self.functions.keys().next() {
+            Some(name) => {
+                Err(SqlError::unsupported(format_args!("the function {name} in {subject}")))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Returns the table of the reference that has got `schema`.
     pub(super) fn find_table(
         &self,
@@ -62,8 +77,10 @@ impl Relations {
 pub(super) fn expand_views(
     query: &mut ast::Statement,
     context: &QueryContext,
+    functions: FunctionScope,
 ) -> SqlResult<Relations> {
     let mut expander = ViewExpander {
+        functions,
         context,
         relations: Relations::default(),
         open_views: Vec::new(),
@@ -71,6 +88,9 @@ pub(super) fn expand_views(
     };
     let mut schemas_by_qualifier = BTreeMap::<String, BTreeSet<String>>::new();
     let qualifiers = list_qualifiers_with_schema(query);
+    for function in expander.resolve_calls(query, None)? {
+        expander.relations.named.insert(function.name.clone(), function);
+    }
     visit_table_references(query, |factor, name| {
         let Some(relation) = context.name_scope.find_relation(&name) else {
             expander.record_system_read(&name, &context.principal);
@@ -141,11 +161,12 @@ fn list_qualifiers_with_schema(query: &ast::Statement) -> BTreeSet<String> {
     qualifiers
 }
 
-struct ViewExpander<'a> {
-    context: &'a QueryContext,
-    relations: Relations,
-    /// The full names of the views whose definitions enclose the current position.
-    open_views: Vec<String>,
+pub(super) struct ViewExpander<'a> {
+    pub context: &'a QueryContext,
+    pub functions: FunctionScope,
+    pub relations: Relations,
+    /// The full names of the views and functions whose definitions enclose the current position.
+    pub open_views: Vec<String>,
     byte_count: usize,
 }
 
@@ -232,22 +253,53 @@ impl ViewExpander<'_> {
                 && system_reads[system_read_count..].iter().all(|(table, _)| table.is_public())
     }
 
+    /// Resolves the tables in the body of a function as those of the session's own query.
+    pub(super) fn resolve_body_tables(&mut self, query: &mut ast::Query) -> SqlResult<()> {
+        let QueryContext { name_scope, principal, .. } = self.context;
+        visit_table_references(query, |factor, name| {
+            let Some(relation) = name_scope.find_relation(&name) else {
+                self.record_system_read(&name, principal);
+                let schemas = &name_scope.search_path.schemas;
+                return resolve_builtin_table(factor, &name, schemas, name_scope.builtin_catalog);
+            };
+            self.relations.body_relations.push(relation.clone());
+            self.resolve_relation(factor, &name, relation, None, principal)
+        })
+    }
+
+    /// Adds `relation`, whose definition is `text`, to [`Self::open_views`].
+    pub(super) fn enter_definition(
+        &mut self,
+        relation: &Arc<CatalogTable>,
+        text: &str,
+    ) -> SqlResult<()> {
+        if self.open_views.contains(&relation.name) {
+            if relation.is_function() {
+                return Err(SqlError::unsupported(format_args!(
+                    "the recursive function {}",
+                    relation.name
+                )));
+            }
+            let message = format!("infinite recursion detected in view \"{}\"", relation.name);
+            return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        }
+        self.byte_count += text.len();
+        check_complexity(self.byte_count, MAX_VIEW_BYTES, "bytes of view definitions")?;
+        check_complexity(self.open_views.len() + 1, MAX_VIEW_DEPTH, "nested views")?;
+        self.relations.views.push(relation.clone());
+        self.open_views.push(relation.name.clone());
+        Ok(())
+    }
+
     fn expand_definition(
         &mut self,
         relation: &Arc<CatalogTable>,
         view: &CatalogView,
         reader: &Principal,
     ) -> SqlResult<Box<ast::Query>> {
-        if self.open_views.contains(&relation.name) {
-            let message = format!("infinite recursion detected in view \"{}\"", relation.name);
-            return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
-        }
-        self.byte_count += view.query.text.len();
-        check_complexity(self.byte_count, MAX_VIEW_BYTES, "bytes of view definitions")?;
-        check_complexity(self.open_views.len() + 1, MAX_VIEW_DEPTH, "nested views")?;
+        self.enter_definition(relation, &view.query.text)?;
         let mut query = parser::parse_query(&view.query.text)?;
-        self.relations.views.push(relation.clone());
-        self.open_views.push(relation.name.clone());
+        self.resolve_calls(&query, Some(view))?;
         let catalog = &self.context.name_scope.catalog;
         visit_table_references(&mut query, |factor, name| {
             let full_name = format_dependency_name(&name);

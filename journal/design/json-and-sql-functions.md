@@ -1,0 +1,33 @@
+# JSON in expressions, and functions in the language SQL
+
+Of 65 statements that a retail analyst would write, 51 gave PostgreSQL 15's rows. Five of the others needed JSON, two `CREATE FUNCTION` and
+one `MERGE`. With these, 59 do. Enums, `timestamp(3)` columns and an as-of join would each have gained none, so they are not built.
+
+## JSON
+
+| option | why not |
+| --- | --- |
+| a column type with a binary encoding | a new type in the segments, the loader, backups and the peer protocol. The five statements read text columns |
+| `serde_json::Value` | it loses the text of a `json`, and the digits of a number, unless features are enabled that change every other use of the crate |
+| **catalog types that are held as text** | chosen. Each operator scans its document again, and so does each cast from text |
+
+A `jsonb` is held as PostgreSQL prints it, so its members are normalized too and its output is free. Equal values can still differ, as `1.0` and `1`
+do, so it has a comparison key, like an interval. That key also has PostgreSQL's order.
+
+`json` was already a catalog type, and counted as a character type. As such, `max`, `LIKE` and `||` would have treated a document as text.
+
+The comparison with PostgreSQL found one wrong answer: `WITH ORDINALITY` numbered all rows of `json_array_elements_text` 1, because it expected the call to be the whole expression.
+
+## Functions
+
+A function is a view in the catalog, with a name that ends in `()`. A separate kind of entry would have needed its own rules for concurrent
+DDL, schemas, owners, dependents and backups. The price is one function for each name.
+
+The binder binds the body in a scope of the converted arguments. A substitution in the syntax tree was rejected: its explicit casts accept `1.5` for an integer, and
+a table in the body can capture a column in an argument.
+
+A query is planned without the catalog's functions first. Otherwise any role that can create in `public` could define `lower()` over a private table, and make every other
+role's call of the built-in `lower` fail its privilege check.
+
+A scalar function cannot read tables or call `random()`. `UPDATE` decides from its own text whether an assignment is a constant or an increment, and
+that stays right only if a call depends on nothing but its arguments.
