@@ -107,6 +107,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Operators for ad-hoc queries](design/adhoc-operators.md)
 - [JSON in expressions, and functions in the language SQL](design/json-and-sql-functions.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)
+- [Slopes in the build, and corrections without a lock](design/slopes-in-the-build.md)
 - [Caches for two years of sales](design/large-tables.md)
 
 ### Tools and operation

@@ -18,7 +18,7 @@ use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConve
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use parking_lot::Mutex;
-use rumordb_execution::{TaskEnvironment, TimeSlice, wrap_stream};
+use rumordb_execution::{TaskEnvironment, TimeSlice, build_batch, wrap_stream};
 use rumordb_segment::VECTOR_SIZE;
 use rumordb_sql::wrap_error;
 use rumordb_types::{SqlError, SqlResult};
@@ -124,10 +124,12 @@ impl ExecutionPlan for FusedScanExec {
         let environment = TaskEnvironment::from_context(&context)?;
         let shared_task = self.join_task(&environment);
         let (specification, schema) = (Arc::clone(&self.specification), self.schema());
-        let (sender, batches) = mpsc::channel(0);
+        let (mut sender, batches) = mpsc::channel(0);
         let worker = async move {
             if specification.is_maintenance {
-                return maintain_view(&specification, &environment).await;
+                // A row tells the caller that the view is incomplete.
+                let row_count = maintain_view(&specification, &environment).await?.into();
+                return send_batch(build_batch(&schema, Vec::new(), row_count)?, &mut sender).await;
             }
             let task = shared_task.get_or_try_init(|| {
                 ScanTask::start_task(&specification, schema.clone(), environment)

@@ -105,7 +105,7 @@ impl Dictionary {
 
     /// Returns the ascending codes of the entries whose hashes are among the ascending `hashes`.
     /// It reads only the pages of an integer dictionary that can hold them.
-    pub(crate) fn find_codes(&self, hashes: &[u64]) -> SqlResult<Vec<u32>> {
+    pub fn find_codes(&self, hashes: &[u64]) -> SqlResult<Vec<u32>> {
         if let DictionaryPages::Hashes(_) = self.pages {
             return Ok(self.find_integer_codes(hashes)?.into_iter().flatten().collect());
         }

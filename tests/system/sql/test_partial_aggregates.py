@@ -4,6 +4,7 @@ import itertools
 import random
 import re
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
 import psycopg
@@ -245,3 +246,36 @@ def test_sparse_integer_keys_keep_their_values(start_cluster):
         connection.execute("SET rumordb.partial_aggregates = always")
         for _ in range(3):
             assert [fetch_rows(connection, query) for query in queries] == expected
+
+
+def test_first_change_of_popular_prices_reads_none_of_their_sales(start_cluster):
+    connection = create_shop(start_cluster(1, memory_mib=1024), LARGE_SALE_COUNT)
+    remainders = iter(range(10))
+
+    def is_served():
+        return count_scanned_rows(connection, MAIN_QUERY) < LARGE_SALE_COUNT / 50
+
+    def is_served_after_changes():
+        """Change a tenth of the prices, each for the first time. A merge can make this fail."""
+        wait_until(is_served, 120)
+        connection.execute(f"DELETE FROM sales WHERE sale_id % 9001 = {next(remainders)}")
+        connection.execute(
+            f"UPDATE items SET price = price + 1.25 WHERE item_id % 10 = {next(remainders)}"
+        )
+        was_served = is_served()
+        compare_with_scan(connection, MAIN_QUERY, "on")
+        return was_served
+
+    wait_until(is_served_after_changes, 240)
+
+
+def test_concurrent_first_queries_share_one_build(start_cluster):
+    cluster, query_count = start_cluster(1, memory_mib=1024), 24
+    create_shop(cluster, LARGE_SALE_COUNT)
+    query = f"SELECT category, sum(quantity * price) FROM {STAR} GROUP BY 1"
+    connections = [cluster.connect() for _ in range(query_count)]
+    with ThreadPoolExecutor(query_count) as executor:
+        row_counts = executor.map(count_scanned_rows, connections, [query] * query_count)
+        # One query scans and one builds. Others build the results of merges.
+        assert sum(row_counts) < LARGE_SALE_COUNT * query_count / 3
+    compare_with_scan(connections[0], query, "on")

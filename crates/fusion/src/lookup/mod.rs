@@ -24,7 +24,7 @@ mod slices;
 
 pub(crate) use cache::{
     Audience, CacheReader, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows,
-    RefreshCut, RowReader,
+    RefreshCut, RowReader, deduplicate_hashes,
 };
 pub use cache::{
     count_uncached_segments, limit_dimension_cache, list_cached_values, restore_dimension_cache,

@@ -1,6 +1,5 @@
 //! Finds the rows of a segment whose contribution to a view can differ between two cuts.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::buffer::ScalarBuffer;
@@ -14,35 +13,27 @@ use rumordb_types::hash::{hash_integer, invert_integer_hash};
 
 use super::aggregation::ViewProgram;
 use super::slopes::Shifts;
-use super::view::Partial;
+use super::view::{Partial, View};
 use crate::resources::reserve_memory;
 
 /// Correcting a row costs about as much as building the groups of this many.
 const BUILT_ROWS_PER_AFFECTED_ROW: usize = 16;
-/// The same where the correction yields slopes, so that it is the last one of those keys.
-const BUILT_ROWS_PER_SHIFTED_ROW: usize = 4;
 /// This many rows of a segment are corrected, however small it is.
 const MIN_AFFECTED_ROW_LIMIT: usize = 1024;
+/// Without the lock of the view, a task corrects at most this many rows of a segment.
+const MAX_UNLOCKED_AFFECTED_ROW_COUNT: usize = 4096;
+/// It also searches no larger column that lacks an index.
+const MAX_UNLOCKED_SEARCHED_ROW_COUNT: usize = 1 << 18;
 /// The temporary memory of building an index.
 const INDEX_BYTES_PER_ROW: usize = 12;
 
-/// Some rows of one segment.
+/// The affected rows of one segment.
 #[derive(Default)]
 pub(super) struct RowList {
     /// Ascending indices.
     pub rows: ScalarBuffer<u32>,
     /// For each dimension, the index of each row's key in [`RowFinder::distinct_keys`].
     pub codes: Vec<ScalarBuffer<u32>>,
-}
-
-/// The affected rows of one segment, without those whose slopes are known.
-pub(super) struct AffectedRows {
-    /// The rows with any other difference than a shift.
-    pub changed: RowList,
-    /// The hashes of their keys in the dimension of the affine output.
-    pub changed_keys: HashSet<u64>,
-    /// The other rows of shifted keys.
-    pub shifted: RowList,
 }
 
 /// Searches several segments for the same changes.
@@ -52,10 +43,9 @@ pub(super) struct RowFinder<'a> {
     /// For each dimension, the ascending hashes of the keys whose rows differ by more than a shift.
     pub changed_keys: &'a [Vec<u64>],
     pub shifts: &'a Shifts,
-    /// Whether many shifted rows are worth a correction.
-    pub invests_in_slopes: bool,
-    /// For each dimension, whether a search first builds the index of its column.
-    pub builds_indexes: &'a [bool],
+    pub view: &'a View,
+    /// Whether the task has waited for the lock of the view, so that few others repeat its work.
+    pub is_locked: bool,
     /// For each dimension, the keys of all rows found so far.
     pub distinct_keys: Vec<GroupTable>,
 }
@@ -64,15 +54,18 @@ pub(super) struct RowFinder<'a> {
 type FoundRows = Vec<(u32, i64)>;
 
 impl RowFinder<'_> {
-    /// Returns the rows in which `partial` and `part` differ, or `None` if they are too many.
+    /// Returns the rows in which `partial` and `part` differ by more than the shift of a covered key,
+    /// or `None` if that would cost too much.
     pub fn find_affected_rows(
         &mut self,
         part: &SnapshotPart,
         partial: &Partial,
-    ) -> SqlResult<Option<AffectedRows>> {
-        let compute_limit =
-            |divisor| MIN_AFFECTED_ROW_LIMIT.max(part.segment.get_row_count() / divisor);
-        let max_row_count = compute_limit(BUILT_ROWS_PER_AFFECTED_ROW);
+    ) -> SqlResult<Option<RowList>> {
+        let mut max_row_count =
+            MIN_AFFECTED_ROW_LIMIT.max(part.segment.get_row_count() / BUILT_ROWS_PER_AFFECTED_ROW);
+        if !self.is_locked {
+            max_row_count = max_row_count.min(MAX_UNLOCKED_AFFECTED_ROW_COUNT);
+        }
         let different_rows = match (&partial.excluded_rows, &part.excluded_rows) {
             (Some(old), Some(new)) if !Arc::ptr_eq(old, new) => Arc::new(&**old ^ &**new),
             (Some(rows), None) | (None, Some(rows)) => Arc::clone(rows),
@@ -84,56 +77,32 @@ impl RowFinder<'_> {
         let columns = self.compiled.dimensions.iter();
         let columns = columns.map(|one| part.segment.get_column(one.key_column)).collect_vec();
         let (mut rows, mut found_rows) = (different_rows.iter().collect_vec(), Vec::new());
-        for (index, hashes) in self.changed_keys.iter().enumerate() {
-            let Some(found) = self.search_keys(index, columns[index], hashes, max_row_count)?
+        for (index, changed_keys) in self.changed_keys.iter().enumerate() {
+            let is_affine = self.compiled.affine_output.is_some_and(|one| one.dimension == index);
+            let shifts = if is_affine { &self.shifts[..] } else { &[] };
+            let uncovered_keys = shifts.iter().map(|&(hash, _)| hash).filter(|&hash| {
+                partial.slopes.as_ref().is_none_or(|slopes| slopes.lacks_key(hash))
+            });
+            let hashes = changed_keys.iter().copied().merge(uncovered_keys).collect_vec();
+            let Some(found) = self.search_keys(index, columns[index], &hashes, max_row_count)?
             else {
                 return Ok(None);
             };
             rows = rows.into_iter().merge(found.iter().map(|&(row, _)| row)).dedup().collect();
             found_rows.push(found);
         }
-        let (changed, keys) = self.list_rows(rows, &columns, &found_rows)?;
-        let Some(dimension) = self.compiled.affine_output.map(|output| output.dimension) else {
-            return Ok(Some(AffectedRows {
-                changed,
-                changed_keys: HashSet::new(),
-                shifted: RowList::default(),
-            }));
-        };
-        let keys = keys.get(dimension).into_iter();
-        let keys =
-            keys.flat_map(|keys| (0..keys.get_length()).filter_map(|row| keys.get_value(row)));
-        let changed_keys: HashSet<_> = keys.map(|key| hash_integer(key as i64)).collect();
-        let lacks_slopes =
-            |hash: &u64| changed_keys.contains(hash) || !partial.slopes.contains_key(*hash);
-        let hashes =
-            self.shifts.keys().copied().filter(lacks_slopes).sorted_unstable().collect_vec();
-        let max_row_count = match self.invests_in_slopes {
-            true => compute_limit(BUILT_ROWS_PER_SHIFTED_ROW),
-            false => max_row_count,
-        };
-        let Some(mut found) =
-            self.search_keys(dimension, columns[dimension], &hashes, max_row_count)?
-        else {
-            return Ok(None);
-        };
-        found.retain(|(row, _)| changed.rows.binary_search(row).is_err());
-        let rows = found.iter().map(|&(row, _)| row).collect();
-        found_rows.iter_mut().for_each(Vec::clear);
-        found_rows[dimension] = found;
-        let (shifted, _) = self.list_rows(rows, &columns, &found_rows)?;
-        Ok(Some(AffectedRows { changed, changed_keys, shifted }))
+        self.list_rows(rows, &columns, &found_rows).map(Some)
     }
 
-    /// Also returns the keys of `rows` in each of `columns`. `found_rows` has some of those.
+    /// `found_rows` has the keys of some of `rows` in each of `columns`.
     fn list_rows(
         &mut self,
         rows: Vec<u32>,
         columns: &[Option<&Column>],
         found_rows: &[FoundRows],
-    ) -> SqlResult<(RowList, Vec<IntegerVector>)> {
+    ) -> SqlResult<RowList> {
         if rows.is_empty() {
-            return Ok(Default::default());
+            return Ok(RowList::default());
         }
         let keys =
             columns.iter().zip(found_rows).map(|(column, found)| read_keys(*column, &rows, found));
@@ -145,10 +114,10 @@ impl RowFinder<'_> {
             slices.flat_map(|slice| table.assign_ids(slice.get_length(), &[slice])).collect()
         };
         let codes = keys.iter().zip(&mut self.distinct_keys).map(assign_ids).collect();
-        Ok((RowList { rows: rows.into(), codes }, keys))
+        Ok(RowList { rows: rows.into(), codes })
     }
 
-    /// Finds the rows of `column` with one of the ascending `hashes`, unless they are too many.
+    /// Finds the rows of `column` with one of the ascending `hashes`, unless that costs too much.
     fn search_keys(
         &self,
         dimension: usize,
@@ -160,7 +129,14 @@ impl RowFinder<'_> {
             return Ok(Some(Vec::new()));
         };
         let pool = self.environment.get_memory_pool();
-        if self.builds_indexes[dimension]
+        if column.get_row_count() > MAX_UNLOCKED_SEARCHED_ROW_COUNT
+            && !column.has_index()
+            && !self.is_locked
+        {
+            let codes = column.get_dictionary().map(|stored| stored.find_codes(hashes));
+            return Ok(codes.transpose()?.filter(Vec::is_empty).map(|_| Vec::new()));
+        } else if column.get_row_count() > MAX_UNLOCKED_SEARCHED_ROW_COUNT
+            && self.view.record_search(dimension, &self.environment.get_read_plan().cut)
             && column.needs_index(IndexReason::Declared)
             && let Ok(_reservation) =
                 reserve_memory(pool, "index", INDEX_BYTES_PER_ROW * column.get_row_count())

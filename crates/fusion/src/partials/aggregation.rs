@@ -15,21 +15,24 @@ use datafusion::logical_expr::{ExprSchemable, lit, when};
 use itertools::{Itertools, izip};
 use rumordb_execution::build_batch;
 use rumordb_kernels::{
-    AggregateFunction, Groups, IntegerVector, PartialAggregator, count_groups, count_set_bits,
-    get_type_bounds, merge_sparse_groups, take_bits,
+    AggregateFunction, ArithmeticOperator, Bounds, GroupKey, Groups, IntegerVector,
+    PartialAggregator, apply_arithmetic, count_groups, count_set_bits, filter_values,
+    get_type_bounds, map_values, merge_sparse_groups, pack_bits, take_bits,
 };
 use rumordb_sql::convert_error;
 use rumordb_types::{SqlError, SqlResult};
 
+use super::affine_output::AffineOutput;
 use super::definition::{Definition, Predicate};
 use super::dimensions::DimensionProgram;
 use super::linear_sum::LinearFunction;
-use super::slopes::AffineOutput;
+use super::slopes::UNCOVERED;
 use crate::scan::{IntegerExpression, Program, VectorReader};
 use crate::sink::{BATCH_ROW_COUNT, find_or_append};
 use crate::specification::{Expression, Reduction, ScanSpecification};
 
 const MAX_SLOT_COUNT: u32 = 1 << 19;
+const KEY_INDEX_GRANULARITY: u32 = 512;
 
 pub(super) struct ViewProgram {
     pub program: Arc<Program>,
@@ -41,13 +44,26 @@ pub(super) struct ViewProgram {
     results: Vec<(AggregateFunction, usize)>,
     /// For each aggregate of the view, the index of its result, and that of the count of a sum.
     outputs: Vec<(usize, Option<usize>)>,
+    /// The indices of the results that depend on `affine_output`.
+    pub affine_results: Vec<usize>,
+    /// For each of those, its argument at the values 0 and then 1 of that output.
+    slope_arguments: Vec<IntegerExpression>,
 }
 
-/// Reduces rows of one segment to the groups of a view.
+/// Reduces rows of one segment to the groups of a view, and to their slope groups.
 pub(super) struct GroupCollector<'a> {
     program: &'a ViewProgram,
     aggregator: PartialAggregator,
-    finished_groups: Vec<Groups>,
+    slope_aggregator: PartialAggregator,
+    collected: CollectedGroups,
+}
+
+/// The groups of some rows. Some can be equal.
+#[derive(Default)]
+pub(super) struct CollectedGroups {
+    pub groups: Vec<Groups>,
+    /// Their last key is the index of a covered key, and their results are the slopes of the affine results.
+    pub slope_groups: Vec<Groups>,
 }
 
 impl ViewProgram {
@@ -70,17 +86,27 @@ impl ViewProgram {
             let result = add_result(aggregate.function);
             outputs.push((result, is_sum.then(|| add_result(AggregateFunction::Count))));
         }
-        let (program, (keys, distinct_arguments)) =
+        let affine_output = AffineOutput::find_output(view, aggregates, &schema);
+        let (mut affine_results, mut slope_arguments) = (Vec::new(), Vec::new());
+        for (index, &(function, argument)) in results.iter().enumerate() {
+            if let Some(output) = affine_output.filter(|_| function == AggregateFunction::Sum)
+                && let Some(pair) = output.substitute_values(&arguments[argument].0, &schema)?
+            {
+                affine_results.push(index);
+                slope_arguments.extend(pair);
+            }
+        }
+        let (program, (keys, distinct_arguments, slope_arguments)) =
             Program::compile_program(view, pool, |compiler| {
                 Ok((
                     compiler.compile_group_keys(&view.outputs)?,
                     compiler.compile_values(&arguments)?,
+                    compiler.compile_values(&slope_arguments)?,
                 ))
             })?;
         let dimensions = (view.list_lookups().zip(&program.lookups))
             .map(|(lookup, compiled)| DimensionProgram::new(lookup, compiled, &view.table))
             .try_collect()?;
-        let affine_output = AffineOutput::find_output(view, aggregates, &schema);
         Ok(Self {
             program: program.into(),
             dimensions,
@@ -89,6 +115,8 @@ impl ViewProgram {
             distinct_arguments,
             results,
             outputs,
+            affine_results,
+            slope_arguments,
         })
     }
 
@@ -98,21 +126,33 @@ impl ViewProgram {
         functions.all(|function| function == AggregateFunction::Sum)
     }
 
-    /// Returns an empty collector for up to `row_count` rows. With `has_code_key`, their groups have a further key.
-    pub fn create_collector(&self, row_count: usize, has_code_key: bool) -> GroupCollector<'_> {
-        let mut aggregator = PartialAggregator::new(
-            self.keys.len() + usize::from(has_code_key),
-            self.list_functions(),
-            MAX_SLOT_COUNT,
-        );
-        aggregator.announce_rows(row_count);
-        GroupCollector { program: self, aggregator, finished_groups: Vec::new() }
+    pub fn count_results(&self) -> usize {
+        self.results.len()
+    }
+
+    /// Returns an empty collector for up to `row_count` rows.
+    pub fn create_collector(&self, row_count: usize) -> GroupCollector<'_> {
+        let create_aggregator = |key_count, functions| {
+            let mut aggregator = PartialAggregator::new(key_count, functions, MAX_SLOT_COUNT);
+            aggregator.announce_rows(row_count);
+            aggregator
+        };
+        GroupCollector {
+            program: self,
+            aggregator: create_aggregator(self.keys.len(), self.list_functions()),
+            slope_aggregator: create_aggregator(self.keys.len() + 1, self.list_slope_functions()),
+            collected: CollectedGroups::default(),
+        }
     }
 
     /// Returns the sum of `batches`, in which each group occurs once.
     pub fn merge_groups(&self, batches: Vec<Groups>) -> SqlResult<Option<Groups>> {
-        let merged = merge_sparse_groups(&self.list_functions(), batches)?;
-        Ok(merged.map(|groups| groups.map_vectors(groups.group_count, |one| one.compact_values())))
+        Ok(merge_sparse_groups(&self.list_functions(), batches)?.map(compact_groups))
+    }
+
+    /// Does the same for slope groups.
+    pub fn merge_slope_groups(&self, batches: Vec<Groups>) -> SqlResult<Option<Groups>> {
+        Ok(merge_sparse_groups(&self.list_slope_functions(), batches)?.map(compact_groups))
     }
 
     /// Returns the output of the scan of `definition` for the groups of `batches`, with the columns of
@@ -174,49 +214,98 @@ impl ViewProgram {
     fn list_functions(&self) -> Vec<AggregateFunction> {
         self.results.iter().map(|(function, _)| *function).collect()
     }
+
+    fn list_slope_functions(&self) -> Vec<AggregateFunction> {
+        vec![AggregateFunction::Sum; self.affine_results.len()]
+    }
 }
 
 impl GroupCollector<'_> {
-    /// Adds the selected rows of `reader`. `list_codes` returns their further key, if there is one.
+    /// Adds the selected rows of `reader`. `list_key_indices` returns the key index of each row, if
+    /// the segment has slopes.
     pub fn add_rows(
         &mut self,
         reader: &mut VectorReader,
-        list_codes: impl Fn(&VectorReader) -> Option<Vec<u32>>,
+        list_key_indices: impl Fn(&VectorReader) -> Option<Vec<u16>>,
     ) -> SqlResult<()> {
-        let ViewProgram { keys, distinct_arguments, results, .. } = self.program;
+        let ViewProgram { keys, distinct_arguments, results, slope_arguments, .. } = self.program;
         reader.visit_slices(&mut |reader| {
-            let mut keys: Vec<_> = keys.iter().map(|key| key.evaluate_key(reader)).try_collect()?;
-            keys.extend(list_codes(reader).map(|codes| {
-                let max_code = codes.iter().copied().max().unwrap_or(0);
-                IntegerVector::from_offsets(codes, 0, 1, max_code).into()
-            }));
+            let keys: Vec<_> = keys.iter().map(|key| key.evaluate_key(reader)).try_collect()?;
             let values = IntegerExpression::evaluate_all(distinct_arguments, reader)?;
+            if let Some(key_indices) = list_key_indices(reader) {
+                let pairs = IntegerExpression::evaluate_all(slope_arguments, reader)?;
+                self.add_slopes(&keys, &key_indices, &pairs)?;
+            }
             let arguments = results.iter().map(|&(_, index)| values[index].clone()).collect_vec();
             self.aggregator.add_rows(reader.get_row_count(), &keys, &arguments)
         })?;
-        self.finished_groups.extend(self.aggregator.take_finished_groups());
+        self.take_finished_groups();
         Ok(())
     }
 
     /// Returns the number of groups that no further row updates. Some can be equal.
     pub fn count_finished_groups(&self) -> usize {
-        count_groups(&self.finished_groups)
+        count_groups(&self.collected.groups)
     }
 
     pub fn get_byte_count(&self) -> usize {
-        let sizes = self.finished_groups.iter().map(Groups::get_byte_count);
-        self.aggregator.get_byte_count() + sizes.sum::<usize>()
+        let batches = self.collected.groups.iter().chain(&self.collected.slope_groups);
+        self.aggregator.get_byte_count()
+            + self.slope_aggregator.get_byte_count()
+            + batches.map(Groups::get_byte_count).sum::<usize>()
     }
 
-    /// Returns the groups of all rows. Some can be equal. No key is a code of a segment's dictionary.
-    pub fn finish_groups(mut self) -> SqlResult<Vec<Groups>> {
+    /// Frees the slope groups of the rows so far.
+    pub fn discard_slopes(&mut self) {
+        self.slope_aggregator = self.program.create_collector(0).slope_aggregator;
+        self.collected.slope_groups.clear();
+    }
+
+    /// Returns the groups of all rows. No key is a code of a segment's dictionary.
+    pub fn finish_groups(mut self) -> SqlResult<CollectedGroups> {
         self.aggregator.finish_groups()?;
-        self.finished_groups.extend(self.aggregator.take_finished_groups());
-        for key in self.finished_groups.iter_mut().flat_map(|groups| &mut groups.keys) {
+        self.slope_aggregator.finish_groups()?;
+        self.take_finished_groups();
+        let CollectedGroups { groups, slope_groups } = &mut self.collected;
+        for key in groups.iter_mut().chain(slope_groups).flat_map(|groups| &mut groups.keys) {
             *key = key.decode_values().into();
         }
-        Ok(self.finished_groups)
+        Ok(self.collected)
     }
+
+    /// Adds the slopes of the rows whose keys are covered. `pairs` are the values of `slope_arguments`.
+    fn add_slopes(
+        &mut self,
+        keys: &[GroupKey],
+        key_indices: &[u16],
+        pairs: &[IntegerVector],
+    ) -> SqlResult<()> {
+        let mask = pack_bits(key_indices, |key_index| key_index != UNCOVERED);
+        let key_indices = map_values(&filter_values(key_indices, &mask), u32::from);
+        let Some(&max_key_index) = key_indices.iter().max() else { return Ok(()) };
+        // The range of the key is the same in most batches, so that they share a dense window.
+        let max_key_index = max_key_index.next_multiple_of(KEY_INDEX_GRANULARITY);
+        let row_count = key_indices.len();
+        let keys = keys.iter().map(|key| key.replace_values(key.values.filter_values(&mask)));
+        let index_key = IntegerVector::from_offsets(key_indices, 0, 1, max_key_index).into();
+        let compute_slopes = |(at_zero, at_one): (_, _)| {
+            let limits = Bounds::new(-i128::MAX, i128::MAX);
+            apply_arithmetic(ArithmeticOperator::Subtract, at_one, at_zero, limits)
+                .map(|slopes| slopes.filter_values(&mask))
+                .ok_or_else(|| SqlError::internal("an affine argument cannot overflow"))
+        };
+        let slopes: Vec<_> = pairs.iter().tuples().map(compute_slopes).try_collect()?;
+        self.slope_aggregator.add_rows(row_count, &keys.chain([index_key]).collect_vec(), &slopes)
+    }
+
+    fn take_finished_groups(&mut self) {
+        self.collected.groups.extend(self.aggregator.take_finished_groups());
+        self.collected.slope_groups.extend(self.slope_aggregator.take_finished_groups());
+    }
+}
+
+fn compact_groups(groups: Groups) -> Groups {
+    groups.map_vectors(groups.group_count, IntegerVector::compact_values)
 }
 
 /// Returns the groups whose addition subtracts `groups`.
@@ -228,8 +317,14 @@ pub(super) fn negate_groups(mut groups: Groups) -> SqlResult<Groups> {
 }
 
 /// Keeps the groups that have a row. `groups` must include all corrections.
-pub(super) fn remove_empty_groups(groups: Groups) -> Option<Groups> {
+fn remove_empty_groups(groups: Groups) -> Option<Groups> {
     retain_groups(&groups, &groups.results[0].find_true_rows())
+}
+
+/// Keeps the signed groups whose addition changes a sum or a count.
+pub(super) fn remove_zero_groups(groups: Groups) -> Option<Groups> {
+    let masks = groups.results.iter().map(IntegerVector::find_true_rows);
+    retain_groups(&groups, &masks.reduce(|one, other| &one | &other)?)
 }
 
 fn retain_groups(groups: &Groups, mask: &BooleanBuffer) -> Option<Groups> {

@@ -12,7 +12,7 @@ use rumordb_execution::Executor;
 use rumordb_types::{PartitionId, ReclaimableCache};
 
 use super::definition::remove_estimates;
-use super::view::View;
+use super::view::{Purpose, View};
 use crate::resources::get_memory_limit;
 use crate::specification::ScanSpecification;
 
@@ -54,9 +54,25 @@ impl ViewCache {
         self.max_capacity.get().map_or(0, |capacity| capacity - self.reclaimed_size.load(Relaxed))
     }
 
-    /// Returns whether `view` may get further partial aggregates.
-    pub fn has_room(&self, view: &View) -> bool {
-        view.measure_size() < self.get_capacity() / VIEW_SHARE_DIVISOR
+    /// Returns whether `view` may get further partial aggregates. Those of a view that has served no
+    /// query would be evicted first, so they need free capacity.
+    pub fn has_room(&self, view: &View, purpose: Purpose) -> bool {
+        let capacity = self.get_capacity();
+        let is_standby = purpose == Purpose::Maintenance && view.get_usage().hit_time.is_none();
+        view.measure_size() < capacity.min(self.get_max_capacity() / VIEW_SHARE_DIVISOR)
+            && !(is_standby && self.measure_size() > capacity / 4 * 3)
+    }
+
+    /// Returns the number of bytes that the slopes of `view` may take. They leave room for further views.
+    /// A brief shortage of memory does not lower it, because omitted slopes are not built later.
+    pub fn compute_slope_capacity(&self, view: &View) -> usize {
+        let other_size = self.measure_size().saturating_sub(view.measure_size());
+        let capacity = self.get_max_capacity();
+        (capacity / VIEW_SHARE_DIVISOR / 2).min(capacity.saturating_sub(other_size) / 4)
+    }
+
+    fn get_max_capacity(&self) -> usize {
+        self.max_capacity.get().copied().unwrap_or(0)
     }
 
     /// Returns the view of `specification`, and creates it on first use.
@@ -68,7 +84,7 @@ impl ViewCache {
     ) -> Arc<View> {
         let key =
             ViewKey { specification: remove_estimates(specification), partition, erasure_count };
-        let interner_limit = self.max_capacity.get().unwrap_or(&0) / VIEW_SHARE_DIVISOR;
+        let interner_limit = self.get_max_capacity() / VIEW_SHARE_DIVISOR;
         let create_view = || Arc::new(View::new(specification.clone(), partition, interner_limit));
         let view = Arc::clone(self.views.lock().entry(key).or_insert_with(create_view));
         view.record_opening();
@@ -102,8 +118,7 @@ impl ReclaimableCache for ViewCache {
     }
 
     fn set_size_limit(&self, size_limit: usize) {
-        let max_capacity = self.max_capacity.get().unwrap_or(&0);
-        self.reclaimed_size.store(max_capacity.saturating_sub(size_limit), Relaxed);
+        self.reclaimed_size.store(self.get_max_capacity().saturating_sub(size_limit), Relaxed);
         self.evict_views();
     }
 }

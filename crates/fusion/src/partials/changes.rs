@@ -1,18 +1,22 @@
 //! The rows of a view's dimensions that differ between a label and the cut of a task.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
 use rumordb_storage::CutRange;
-use rumordb_types::{Cut, SqlResult};
+use rumordb_types::{Cut, SqlError, SqlResult};
 
 use super::aggregation::ViewProgram;
-use super::dimensions::{KeyResults, KnownRows};
+use super::dimensions::KeyResults;
+use super::known_rows::KnownRows;
 use super::slopes::Shifts;
 use super::view::Label;
-use crate::lookup::{Audience, DimensionChanges, DimensionColumns, DimensionRows, RowReader};
+use crate::lookup::{
+    Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, RowReader,
+};
 
 /// Reading more rows of a dimension by key costs more than a new build.
 const MAX_FETCHED_KEY_COUNT: usize = 16_384;
@@ -26,6 +30,8 @@ pub(super) struct ChangeReader<'a> {
     cut: &'a Cut,
     audience: Audience,
     changes: DimensionChanges,
+    /// The last range whose changes could not be fetched. A second attempt would double the delay.
+    failure: Option<(CutRange, SqlError)>,
     /// Some rows of each dimension at `cut`, among them those of `changes`.
     current_rows: Vec<Arc<KnownRows>>,
 }
@@ -33,10 +39,9 @@ pub(super) struct ChangeReader<'a> {
 /// How the dimensions at a label differ from those at the cut.
 pub(super) struct Differences {
     /// For each dimension, the rows at the label that differ.
-    old_rows: Vec<KnownRows>,
+    old_rows: Vec<HashMap<u64, DimensionRow>>,
     /// The ascending hashes of their keys, without those of shifts.
     pub changed_keys: Vec<Vec<u64>>,
-    /// None is zero.
     pub shifts: Shifts,
 }
 
@@ -60,6 +65,7 @@ impl<'a> ChangeReader<'a> {
             cut,
             audience,
             changes: DimensionChanges { range, rows: vec![Vec::new(); dimension_count] },
+            failure: None,
             current_rows: vec![Arc::default(); dimension_count],
         }
     }
@@ -68,12 +74,16 @@ impl<'a> ChangeReader<'a> {
     pub async fn fetch_changes(&mut self, labels: &[&Arc<Label>]) -> SqlResult<()> {
         let mut range = CutRange::from_cut(&self.cut.vector);
         labels.iter().for_each(|label| range.add_cut(&label.cut.vector));
-        if !self.changes.range.contains_range(&range) {
-            self.changes = self
-                .reader
-                .read_changes(&self.list_columns(), &range, self.cut, self.audience)
-                .await?;
+        if self.changes.range.contains_range(&range) {
+            return Ok(());
+        } else if let Some((failed_range, error)) = &self.failure
+            && range.contains_range(failed_range)
+        {
+            return Err(error.clone());
         }
+        let columns = self.list_columns();
+        let changes = self.reader.read_changes(&columns, &range, self.cut, self.audience).await;
+        self.changes = changes.inspect_err(|error| self.failure = Some((range, error.clone())))?;
         Ok(())
     }
 
@@ -81,7 +91,7 @@ impl<'a> ChangeReader<'a> {
     pub fn adopt_rows(&mut self, label: &Label) {
         self.current_rows.clone_from(&label.known_rows);
         for (known_rows, changes) in self.current_rows.iter_mut().zip(&self.changes.rows) {
-            if known_rows.len() > MAX_KNOWN_ROW_COUNT {
+            if known_rows.count_rows() > MAX_KNOWN_ROW_COUNT {
                 *known_rows = Arc::default();
             }
             insert_rows(known_rows, changes);
@@ -105,12 +115,10 @@ impl<'a> ChangeReader<'a> {
             && let (index, hashes) = (affine.dimension, &mut changed_keys[affine.dimension])
             && !hashes.is_empty()
         {
-            let evaluate_keys = |rows: &KnownRows| {
-                self.compiled.dimensions[index]
-                    .evaluate_rows(&hashes.iter().map(|hash| &rows[hash]).collect_vec())
-            };
-            let (old, new) =
-                (evaluate_keys(&old_rows[index])?, evaluate_keys(&self.current_rows[index])?);
+            let dimension = &self.compiled.dimensions[index];
+            let old = hashes.iter().map(|hash| &old_rows[index][hash]).collect_vec();
+            let new = hashes.iter().map(|hash| &self.current_rows[index][hash]).collect_vec();
+            let (old, new) = (dimension.evaluate_rows(&old)?, dimension.evaluate_rows(&new)?);
             let mut found_shifts = old.compute_shifts(&new, affine.output).into_iter();
             hashes.retain(|&hash| {
                 let shift = found_shifts.next().flatten();
@@ -160,10 +168,10 @@ impl<'a> ChangeReader<'a> {
     }
 
     /// Returns, for each dimension, the rows at `label` that differ from those at the cut.
-    async fn read_old_rows(&self, label: &Label) -> SqlResult<Vec<KnownRows>> {
+    async fn read_old_rows(&self, label: &Label) -> SqlResult<Vec<HashMap<u64, DimensionRow>>> {
         let changes = &self.changes.rows;
         if label.cut.vector == self.cut.vector {
-            return Ok(vec![KnownRows::new(); changes.len()]);
+            return Ok(vec![HashMap::new(); changes.len()]);
         }
         let is_known = |(known_rows, changes): (&Arc<KnownRows>, &DimensionRows)| {
             changes.iter().all(|(hash, _)| known_rows.contains_key(hash))
@@ -173,13 +181,16 @@ impl<'a> ChangeReader<'a> {
             let (columns, range) = (self.list_columns(), CutRange::from_cut(&self.cut.vector));
             let fetched =
                 self.reader.read_changes(&columns, &range, &label.cut, Audience::Cut).await?;
-            known_rows =
-                fetched.rows.into_iter().map(|rows| KnownRows::from_iter(rows).into()).collect();
+            known_rows.fill_with(Arc::default);
+            known_rows
+                .iter_mut()
+                .zip(&fetched.rows)
+                .for_each(|(known, rows)| insert_rows(known, rows));
         }
         // A key that the owners have not listed has the same row at both cuts.
         let select_differences = |(known_rows, changes): (&Arc<KnownRows>, &DimensionRows)| {
             let old_rows = changes.iter().filter_map(|(hash, row)| {
-                Some((*hash, known_rows.get(hash).filter(|&old_row| old_row != row)?.clone()))
+                Some((*hash, known_rows.find_row(hash).filter(|&old_row| old_row != row)?.clone()))
             });
             old_rows.collect()
         };
@@ -194,8 +205,8 @@ impl<'a> ChangeReader<'a> {
 /// Adds `rows` to `known_rows`, which it copies only if that changes them.
 fn insert_rows(known_rows: &mut Arc<KnownRows>, rows: &DimensionRows) {
     for (hash, row) in rows {
-        if known_rows.get(hash) != Some(row) {
-            Arc::make_mut(known_rows).insert(*hash, row.clone());
+        if known_rows.find_row(hash) != Some(row) {
+            Arc::make_mut(known_rows).insert_row(*hash, row.clone());
         }
     }
 }

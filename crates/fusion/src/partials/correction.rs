@@ -15,13 +15,12 @@ use rumordb_storage::SnapshotPart;
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
-use super::affected_rows::{AffectedRows, RowFinder, RowList};
-use super::aggregation::{ViewProgram, negate_groups, remove_empty_groups};
-use super::cache::ViewCache;
+use super::affected_rows::{RowFinder, RowList};
+use super::aggregation::{CollectedGroups, ViewProgram, negate_groups, remove_zero_groups};
 use super::changes::{ChangeReader, Differences, KeyTables};
 use super::dimensions::KeyResults;
-use super::slopes::{ShiftedKey, Shifts, Slopes};
-use super::view::{Label, Partial, Purpose, View};
+use super::slopes::{Shifts, UNCOVERED, compute_effect};
+use super::view::{Label, Partial, View};
 use crate::resources::reserve_memory;
 use crate::scan::{EntryCodes, SegmentScan, select_codes};
 
@@ -29,17 +28,16 @@ use crate::scan::{EntryCodes, SegmentScan, select_codes};
 const BATCH_ROW_COUNT: usize = 1 << 18;
 /// The temporary memory for each affected row, and more for each dimension.
 const BYTES_PER_ROW: usize = 16;
-/// If up to this many shifted keys have many rows, a query derives their slopes and does not build anew.
-const MAX_HEAVY_KEY_COUNT: usize = 256;
-/// The corrections are merged into the base once they have this share of its groups, as a divisor.
-const MAX_CORRECTION_DIVISOR: usize = 4;
+/// Each shift reads all slope groups of later rows, so a segment with more is built again.
+const MAX_SLOPE_CORRECTION_COUNT: usize = 1 << 14;
 
 /// Corrects the partial aggregates of one view for one task.
 pub(super) struct Corrector<'a> {
     pub view: &'a View,
     pub compiled: &'a ViewProgram,
     pub environment: &'a TaskEnvironment,
-    pub purpose: Purpose,
+    /// Whether the task has waited for the lock of the view. Otherwise it makes only cheap corrections.
+    pub is_locked: bool,
     pub reader: ChangeReader<'a>,
 }
 
@@ -50,26 +48,25 @@ struct Batch<'a> {
     /// For each dimension, the hash of the key with each code.
     hashes: Vec<Vec<Option<u64>>>,
     shifts: &'a Shifts,
-    learns_slopes: bool,
 }
 
 impl Corrector<'_> {
-    /// Returns each of `partials` at the task's cut, or `None` where a new build costs less.
+    /// Returns each of `partials` at the task's cut, or `None` where that costs too much.
     pub async fn correct_partials(
         &mut self,
         partials: &[(SnapshotPart, Partial)],
     ) -> SqlResult<Vec<Option<Partial>>> {
         let labels = list_labels(partials);
         self.reader.fetch_changes(&labels).await?;
-        let count_known_rows =
-            |label: &Label| label.known_rows.iter().map(|rows| rows.len()).sum::<usize>();
-        labels
-            .iter()
-            .max_by_key(|label| count_known_rows(label))
+        let all_labels = partials.iter().map(|(_, partial)| &partial.label);
+        all_labels
+            .max_by_key(|label| {
+                label.known_rows.iter().map(|rows| rows.count_rows()).sum::<usize>()
+            })
             .inspect(|label| self.reader.adopt_rows(label));
         let mut results = vec![None; partials.len()];
         for label in labels {
-            let has_label = |(_, partial): &(_, Partial)| Arc::ptr_eq(&partial.label, label);
+            let has_label = |(_, partial): &(_, Partial)| partial.label.has_same_cut(label);
             let members = partials.iter().filter(|member| has_label(member)).collect_vec();
             let differences = self.reader.find_differences(label).await?;
             let corrected = self.correct_members(&members, &differences).await?;
@@ -94,15 +91,6 @@ impl Corrector<'_> {
     ) -> SqlResult<Vec<Option<Partial>>> {
         let (Differences { changed_keys, shifts, .. }, environment) =
             (differences, self.environment);
-        let learns_slopes =
-            environment.get_executor().get_node_state::<ViewCache>().has_room(self.view);
-        let record_search = |(index, hashes): (usize, &Vec<u64>)| {
-            let is_affine =
-                self.compiled.affine_output.is_some_and(|output| output.dimension == index);
-            (!hashes.is_empty() || is_affine && !shifts.is_empty())
-                && self.view.record_search(index)
-        };
-        let builds_indexes = changed_keys.iter().enumerate().map(record_search).collect_vec();
         let (mut results, mut time_slice) = (Vec::new(), TimeSlice::start());
         while results.len() < members.len() {
             let mut finder = RowFinder {
@@ -110,10 +98,8 @@ impl Corrector<'_> {
                 environment,
                 changed_keys,
                 shifts,
-                invests_in_slopes: learns_slopes
-                    && (self.purpose == Purpose::Maintenance
-                        || shifts.len() <= MAX_HEAVY_KEY_COUNT),
-                builds_indexes: &builds_indexes,
+                view: self.view,
+                is_locked: self.is_locked,
                 distinct_keys: changed_keys.iter().map(|_| GroupTable::new(1)).collect(),
             };
             let reservation = reserve_memory(environment.get_memory_pool(), "corrected rows", 0)?;
@@ -122,14 +108,12 @@ impl Corrector<'_> {
                 && row_count < BATCH_ROW_COUNT
             {
                 let rows = finder.find_affected_rows(part, partial)?;
-                row_count += rows
-                    .as_ref()
-                    .map_or(0, |rows| rows.changed.rows.len() + rows.shifted.rows.len());
+                row_count += rows.as_ref().map_or(0, |list| list.rows.len());
                 reservation
                     .try_resize(row_count * BYTES_PER_ROW * (1 + changed_keys.len()))
                     .map_err(convert_error)?;
                 affected.push(rows);
-                self.view.record_progress();
+                self.record_progress();
                 time_slice.yield_if_expired().await;
             }
             let hashes = finder.distinct_keys.iter().map(list_hashes).collect_vec();
@@ -137,17 +121,23 @@ impl Corrector<'_> {
                 0 => None,
                 _ => self.reader.evaluate_keys(&hashes, differences).await?,
             };
-            let batch = Batch { tables, hashes, shifts, learns_slopes };
+            let batch = Batch { tables, hashes, shifts };
             environment.add_rows_scanned(row_count as u64);
             for rows in affected {
                 let (part, partial) = members[results.len()];
                 let result = rows.map(|rows| self.correct_groups(part, partial, &rows, &batch));
                 results.push(result.transpose()?.flatten());
-                self.view.record_progress();
+                self.record_progress();
                 time_slice.yield_if_expired().await;
             }
         }
         Ok(results)
+    }
+
+    fn record_progress(&self) {
+        if self.is_locked {
+            self.view.record_progress();
+        }
     }
 
     /// Returns `partial` with the groups at the cut, or `None` if it cannot compute those.
@@ -155,117 +145,119 @@ impl Corrector<'_> {
         &self,
         part: &SnapshotPart,
         partial: &Partial,
-        AffectedRows { changed, changed_keys, shifted }: &AffectedRows,
+        rows: &RowList,
         batch: &Batch,
     ) -> SqlResult<Option<Partial>> {
-        let (mut result, mut effects) = (partial.clone(), Vec::new());
-        for &hash in changed_keys.iter().filter(|&&hash| partial.slopes.contains_key(hash)) {
-            Arc::make_mut(&mut result.slopes).remove_key(hash);
-        }
-        for (&hash, &shift) in batch.shifts {
-            effects.extend(result.slopes.apply_shift(hash, shift)?);
-        }
-        let affine_dimension = self.compiled.affine_output.map(|output| output.dimension);
-        for (rows, keyed_dimension) in [(changed, None), (shifted, affine_dimension)] {
-            if rows.rows.is_empty() {
-                continue;
-            }
+        let (mut removed, mut added) = Default::default();
+        if !rows.rows.is_empty() {
             let Some(tables) = &batch.tables else { return Ok(None) };
-            let keyed_dimension = keyed_dimension.filter(|_| batch.learns_slopes);
+            let key_indices = self.list_key_indices(partial, rows, batch);
             let old_part =
                 SnapshotPart { excluded_rows: partial.excluded_rows.clone(), ..part.clone() };
-            let removed =
-                self.aggregate_rows(&old_part, rows, &tables.old_results, keyed_dimension)?;
-            if !removed.is_empty() && !self.compiled.is_invertible() {
-                return Ok(None);
-            }
-            let mut batches: Vec<_> = removed.into_iter().map(negate_groups).try_collect()?;
-            batches.extend(self.aggregate_rows(
-                part,
-                rows,
-                &tables.new_results,
-                keyed_dimension,
-            )?);
-            let Some(dimension) = keyed_dimension else {
-                effects.extend(batches);
-                continue;
-            };
-            let Some(mut merged) = self.compiled.merge_groups(batches)? else { continue };
-            let codes =
-                merged.keys.pop().expect("the last key is the code").values.to_indices(0, 0);
-            let mut row_counts = vec![0; batch.hashes[dimension].len()];
-            rows.codes[dimension].iter().for_each(|&code| row_counts[code as usize] += 1);
-            Slopes::learn_slopes(&mut result.slopes, &merged, |group| {
-                let code = codes[group] as usize;
-                let hash =
-                    batch.hashes[dimension][code].filter(|hash| !changed_keys.contains(hash))?;
-                Some(ShiftedKey {
-                    hash,
-                    shift: *batch.shifts.get(&hash)?,
-                    row_count: row_counts[code],
-                })
-            })?;
-            effects.push(merged);
+            removed = self.aggregate_rows(&old_part, rows, &tables.old_results, &key_indices)?;
+            added = self.aggregate_rows(part, rows, &tables.new_results, &key_indices)?;
         }
+        let CollectedGroups { groups, slope_groups } = removed;
+        if !groups.is_empty() && !self.compiled.is_invertible() {
+            return Ok(None);
+        }
+        let mut effects: Vec<_> = groups.into_iter().map(negate_groups).try_collect()?;
+        let mut result = partial.clone();
+        // The shifts apply to the rows that are not affected otherwise.
+        let slope_groups = slope_groups.into_iter().map(negate_groups).try_collect()?;
+        self.add_slope_groups(&mut result, slope_groups)?;
+        effects.extend(self.apply_shifts(&mut result, batch.shifts)?);
+        let CollectedGroups { groups, slope_groups } = added;
+        self.add_slope_groups(&mut result, slope_groups)?;
+        effects.extend(groups);
         if !effects.is_empty() {
-            self.add_effects(&mut result, effects)?;
+            effects.extend(result.corrections.as_deref().cloned());
+            result.corrections =
+                self.compiled.merge_groups(effects)?.and_then(remove_zero_groups).map(Arc::new);
         }
-        Ok(Some(result))
+        let is_small = |groups: &Groups| groups.group_count <= MAX_SLOPE_CORRECTION_COUNT;
+        Ok(result.slope_corrections.as_deref().is_none_or(is_small).then_some(result))
     }
 
-    fn add_effects(&self, partial: &mut Partial, mut effects: Vec<Groups>) -> SqlResult<()> {
-        effects.extend(partial.corrections.take().as_deref().cloned());
-        let Some(corrections) = self.compiled.merge_groups(effects)? else { return Ok(()) };
-        let base_group_count = partial.base.as_ref().map_or(0, |groups| groups.group_count);
-        if corrections.group_count * MAX_CORRECTION_DIVISOR <= base_group_count {
-            partial.corrections = Some(corrections.into());
-        } else {
-            let batches =
-                partial.base.as_deref().cloned().into_iter().chain([corrections]).collect();
-            partial.base =
-                self.compiled.merge_groups(batches)?.and_then(remove_empty_groups).map(Arc::new);
+    /// Returns the key index of each of `rows`, if `partial` has slopes.
+    fn list_key_indices(
+        &self,
+        partial: &Partial,
+        rows: &RowList,
+        batch: &Batch,
+    ) -> Option<Vec<u32>> {
+        let (slopes, dimension) =
+            (partial.slopes.as_ref()?, self.compiled.affine_output?.dimension);
+        let find_key = |&code: &u32| slopes.find_key(batch.hashes[dimension][code as usize]?);
+        let key_indices = rows.codes[dimension].iter().map(find_key);
+        Some(key_indices.map(|key_index| key_index.unwrap_or(UNCOVERED).into()).collect())
+    }
+
+    fn add_slope_groups(&self, partial: &mut Partial, mut batches: Vec<Groups>) -> SqlResult<()> {
+        if !batches.is_empty() {
+            batches.extend(partial.slope_corrections.as_deref().cloned());
+            let merged = self.compiled.merge_slope_groups(batches)?;
+            partial.slope_corrections = merged.and_then(remove_zero_groups).map(Arc::new);
         }
         Ok(())
     }
 
-    /// Returns the groups of those rows of `list` that `part` has, joined with `results`. The code of
-    /// their key in `keyed_dimension` is a further grouping key.
+    /// Applies those of `shifts` whose keys are covered to the base of `partial`, and returns their
+    /// effect on its corrections.
+    fn apply_shifts(&self, partial: &mut Partial, shifts: &Shifts) -> SqlResult<Option<Groups>> {
+        let Some((slopes, base)) = partial.slopes.as_ref().zip(partial.base.as_mut()) else {
+            return Ok(None);
+        };
+        let (shifts, result_indices) =
+            (slopes.select_shifts(shifts), &self.compiled.affine_results);
+        if shifts.is_empty() {
+            return Ok(None);
+        }
+        slopes.apply_shifts(&shifts, Arc::make_mut(base), result_indices)?;
+        let Some(slope_groups) = &partial.slope_corrections else { return Ok(None) };
+        compute_effect(&shifts, slope_groups, result_indices, self.compiled.count_results())
+    }
+
+    /// Returns the groups of those rows of `list` that `part` has, joined with `results`.
     fn aggregate_rows(
         &self,
         part: &SnapshotPart,
         list: &RowList,
         results: &[KeyResults],
-        keyed_dimension: Option<usize>,
-    ) -> SqlResult<Vec<Groups>> {
+        key_indices: &Option<Vec<u32>>,
+    ) -> SqlResult<CollectedGroups> {
         let mut rows = list.rows.to_vec();
         if let Some(excluded_rows) = &part.excluded_rows {
             rows.retain(|&row| !excluded_rows.contains(row));
         }
         let Some(scan) = SegmentScan::for_rows(&self.compiled.program, &part.segment, &rows) else {
-            return Ok(Vec::new());
+            return Ok(CollectedGroups::default());
         };
         for (index, (results, codes)) in results.iter().zip(&list.codes).enumerate() {
             let codes = EntryCodes::Listed { rows: list.rows.clone(), codes: codes.clone() };
             let table = results.build_table(codes, self.environment.get_memory_pool())?;
             scan.set_lookup_table(index, || Ok(table));
         }
-        let mut collector = self.compiled.create_collector(rows.len(), keyed_dimension.is_some());
+        let mut collector = self.compiled.create_collector(rows.len());
         scan.visit_rows(&rows, |reader| {
             collector.add_rows(reader, |reader| {
-                Some(select_codes(&list.rows, &list.codes[keyed_dimension?], &reader.list_rows()))
+                let selected = select_codes(&list.rows, key_indices.as_ref()?, &reader.list_rows());
+                Some(selected.into_iter().map(|key_index| key_index as u16).collect())
             })
         })?;
         collector.finish_groups()
     }
 }
 
-/// Returns the distinct labels of `partials`.
+/// Returns one label for each cut of `partials`.
 pub(super) fn list_labels(partials: &[(SnapshotPart, Partial)]) -> Vec<&Arc<Label>> {
-    partials
-        .iter()
-        .map(|(_, partial)| &partial.label)
-        .unique_by(|label| Arc::as_ptr(label))
-        .collect()
+    let mut labels: Vec<&Arc<Label>> = Vec::new();
+    for (_, partial) in partials {
+        if !labels.iter().any(|label| label.has_same_cut(&partial.label)) {
+            labels.push(&partial.label);
+        }
+    }
+    labels
 }
 
 /// Returns the hash of each key of `table`, and `None` for NULL.

@@ -1,6 +1,5 @@
 //! The rows of a view's dimensions at a label and at the cut of a task, and their lookup tables.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
@@ -21,9 +20,6 @@ use crate::lookup::{DimensionColumns, DimensionRow};
 use crate::resources::reserve_memory;
 use crate::scan::{CompiledLookup, Encoding, EntryCodes, LookupTable, Matches, plan_expression};
 use crate::specification::{Expression, Lookup, LookupKind, build_schema};
-
-/// The row of some keys of a dimension at one cut, by the hash of the key.
-pub(super) type KnownRows = HashMap<u64, DimensionRow>;
 
 /// Evaluates one lookup of a view on a few rows of its dimension.
 pub(super) struct DimensionProgram {

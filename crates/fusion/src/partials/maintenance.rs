@@ -1,6 +1,6 @@
 //! Keeps the views that serve queries on this node current, on all replicas of their partitions.
 //!
-//! It runs each view as a query without rows that only one replica may answer. So a standby replica
+//! It runs each view as a query without columns that only one replica may answer. So a standby replica
 //! learns of the view, builds and corrects it as the serving one does, and can take over at once.
 
 use std::collections::HashMap;
@@ -95,10 +95,14 @@ async fn run_if_due(
     }
     last_runs.insert(key, (Instant::now(), read_plan.cut.vector.clone()));
     read_plan.replicas[view.partition.0 as usize] = vec![node];
-    run_view(&executor, &view, read_plan).await
+    if run_view(&executor, &view, read_plan).await? {
+        last_runs.remove(&key);
+    }
+    Ok(())
 }
 
-async fn run_view(executor: &Arc<Executor>, view: &View, read_plan: ReadPlan) -> SqlResult<()> {
+/// Returns whether a further run would build more.
+async fn run_view(executor: &Arc<Executor>, view: &View, read_plan: ReadPlan) -> SqlResult<bool> {
     let specification = ScanSpecification { is_maintenance: true, ..view.specification.clone() };
     let placement = Placement::Partitions {
         table_names: vec![specification.table.name.clone()],
@@ -122,5 +126,6 @@ async fn run_view(executor: &Arc<Executor>, view: &View, read_plan: ReadPlan) ->
         ),
         build_stage(Arc::new(ExchangeReadExec::new(0, schema, 1)), Placement::Coordinator),
     ];
-    executor.execute(StageGraph { stages }, read_plan)?.try_for_each(async |_| Ok(())).await
+    let batches = executor.execute(StageGraph { stages }, read_plan)?;
+    batches.try_fold(false, async |has_row, batch| Ok(has_row || batch.num_rows() > 0)).await
 }

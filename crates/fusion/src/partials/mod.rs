@@ -8,14 +8,15 @@
 //! A later task brings them to its own cut, whether that is newer, older or concurrent. It finds the
 //! rows of the dimensions that differ (`changes`, `dimensions`), and the rows of each segment that they
 //! or deletions affect (`affected_rows`). It subtracts those as they were at the label, and adds them as
-//! they are at the cut (`correction`). A repeated change of a price needs no rows (`slopes`). The task then
-//! filters and merges the groups, and scans only the segments that have none (`reader`).
+//! they are at the cut (`correction`). The change of a frequent key's price needs no rows (`affine_output`,
+//! `slopes`). The task then filters and merges the groups, and scans only the segments that have none (`reader`).
 //!
 //! A background task does the same on all replicas, so that labels stay recent and a replica can take
 //! over (`maintenance`). Views can be discarded at any time (`cache`), and after any error here the
 //! task scans. So only the scan reports an error.
 
 mod affected_rows;
+mod affine_output;
 mod aggregation;
 mod build;
 mod cache;
@@ -23,6 +24,7 @@ mod changes;
 mod correction;
 mod definition;
 mod dimensions;
+mod known_rows;
 mod linear_sum;
 mod maintenance;
 mod reader;

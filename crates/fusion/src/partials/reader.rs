@@ -7,12 +7,11 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
-use rumordb_replication::ReadPlan;
 use rumordb_storage::SnapshotPart;
-use rumordb_types::{Cut, SqlError, SqlResult};
+use rumordb_types::{SqlError, SqlResult};
 
 use super::PartialAggregates;
-use super::build::build_partials;
+use super::build::{Build, run_build};
 use super::cache::ViewCache;
 use super::changes::ChangeReader;
 use super::correction::{Corrector, list_labels};
@@ -26,6 +25,12 @@ use crate::specification::{Reduction, ScanSpecification};
 const MIN_SEGMENT_ROW_COUNT: usize = 1 << 14;
 /// The scan of fewer rows costs about as much as asking for the changes of the dimensions.
 const MIN_SCANNED_ROW_COUNT: usize = 1 << 17;
+/// A query scans up to this many rows instead of waiting for the task that builds their partial aggregates.
+const MAX_UNAWAITED_ROW_COUNT: usize = 1 << 18;
+/// One run of the maintenance builds about this share of the rows, as a divisor, or at least this many. So
+/// its lookups take little memory, and a query that needs the same locks or owners waits only briefly.
+const STEP_DIVISOR: usize = 16;
+const MIN_STEP_ROW_COUNT: usize = 1 << 21;
 
 /// Removes the segments that partial aggregates serve from `parts`, and returns their output rows.
 /// `program` is that of `scan`, and `schema` that of its output. Returns `None` if it removes none.
@@ -55,11 +60,12 @@ pub(crate) async fn read_partial_aggregates(
     Some(batches)
 }
 
-/// Brings the view of `specification` to the cut of `environment`, and builds what it lacks.
+/// Brings the view of `specification` to the cut of `environment`, and builds some of what it lacks.
+/// Returns whether a further call would build more.
 pub(crate) async fn maintain_view(
     specification: &ScanSpecification,
     environment: &Arc<TaskEnvironment>,
-) -> SqlResult<()> {
+) -> SqlResult<bool> {
     let view = open_view(specification, environment).filter(|_| is_supported(specification));
     let view = view.ok_or_else(|| SqlError::internal("this node cannot keep the view"))?;
     let parts = environment.read_snapshot(&specification.table).await?.parts;
@@ -69,9 +75,17 @@ pub(crate) async fn maintain_view(
             && view.accepts_segment(&part.segment)
             && compiled.program.count_scanned_rows(&part.segment) > 0
     };
-    let candidates = parts.iter().filter(is_candidate).cloned().collect_vec();
-    load_partials(&view, &parts, &candidates, Purpose::Maintenance, environment).await;
-    Ok(())
+    let stored = view.find_partials(&parts, &environment.get_read_plan().cut);
+    let missing = list_missing_parts(parts.iter().filter(is_candidate), &stored);
+    let step_row_count = MIN_STEP_ROW_COUNT.max(count_rows(&parts) / STEP_DIVISOR);
+    let mut row_count = 0;
+    let step = missing.iter().take_while_inclusive(|part| {
+        row_count += part.segment.get_row_count();
+        row_count < step_row_count
+    });
+    let step = step.cloned().collect_vec();
+    let partials = load_partials(&view, &parts, &step, Purpose::Maintenance, environment).await;
+    Ok(step.len() < missing.len() && partials.len() > stored.len())
 }
 
 /// Returns the most general view of `scan` whose groups are few enough, and the parts that it can serve.
@@ -132,7 +146,7 @@ fn open_view(
 ///
 /// It also corrects those that the task does not need, so that a view has few different labels.
 async fn load_partials(
-    view: &View,
+    view: &Arc<View>,
     parts: &[SnapshotPart],
     candidates: &[SnapshotPart],
     purpose: Purpose,
@@ -142,61 +156,86 @@ async fn load_partials(
         return Vec::new();
     }
     let Ok(compiled) = view.load_program() else { return Vec::new() };
-    let ReadPlan { cut, deadline, .. } = environment.get_read_plan();
+    let cut = &environment.get_read_plan().cut;
     let audience = if purpose == Purpose::Query { Audience::Query } else { Audience::Cut };
-    let mut reader = ChangeReader::new(&compiled, environment, audience);
-    // These changes usually also serve the labels that the tasks before this one leave.
-    let fetched = reader.fetch_changes(&list_labels(&view.find_partials(parts, cut))).await;
-    let lock = view.acquire_lock(*deadline).await;
-    let stored = view.find_partials(parts, cut);
-    let mut corrector = Corrector { view, compiled: &compiled, environment, purpose, reader };
-    let results = match fetched {
-        Ok(()) => corrector.correct_partials(&stored).await,
-        Err(error) => Err(error),
+    let reader = ChangeReader::new(&compiled, environment, audience);
+    let mut corrector =
+        Corrector { view, compiled: &compiled, environment, is_locked: false, reader };
+    let (mut partials, mut failed) = correct_stored_partials(&mut corrector, parts).await;
+    let mut missing = list_missing_parts(candidates.iter().chain(&failed), &partials);
+    let lock = match count_rows(&missing) {
+        0 => None,
+        1..=MAX_UNAWAITED_ROW_COUNT => view.try_acquire_lock(),
+        _ => view.acquire_lock().await,
     };
-    let results = results.unwrap_or_else(|error| {
-        tracing::debug!(%error, "cannot correct partial aggregates");
-        vec![None; stored.len()]
-    });
-    let mut partials = store_results(view, stored, results, purpose, cut);
-    let ids: HashSet<_> = partials.iter().map(|(part, _)| part.segment.get_id()).collect();
-    let missing = candidates.iter().filter(|part| !ids.contains(&part.segment.get_id()));
-    let missing = missing.cloned().collect_vec();
-    if !missing.is_empty()
-        && lock.is_some()
-        && view.claim_build(purpose)
-        && let Err(error) = build_partials(view, missing, environment, &mut partials).await
-    {
-        tracing::debug!(%error, "cannot build partial aggregates");
+    if lock.is_some() || count_rows(&missing) > MAX_UNAWAITED_ROW_COUNT {
+        corrector.is_locked = true;
+        let corrected;
+        (corrected, failed) = correct_stored_partials(&mut corrector, &missing).await;
+        partials.extend(corrected);
+        missing = list_missing_parts(candidates, &partials);
+    }
+    let has_removed = corrector.is_locked
+        && view.remove_partials(failed.iter().map(|part| part.segment.get_id()), cut);
+    if count_rows(partials.iter().map(|(part, _)| part)) > count_rows(&failed) {
+        view.record_hit(purpose);
+    } else if has_removed {
         view.record_failure(purpose);
+    }
+    if let Some(lock) = lock.filter(|_| !missing.is_empty() && view.claim_build(purpose)) {
+        let (view, environment) = (Arc::clone(view), Arc::clone(environment));
+        let build = Build {
+            view,
+            parts: missing,
+            total_row_count: count_rows(parts),
+            purpose,
+            environment,
+        };
+        partials.extend(run_build(build, lock).await);
     }
     partials
 }
 
-/// Replaces `stored` by the `results` of their correction to `cut`, and returns those that exist.
-fn store_results(
-    view: &View,
-    stored: Vec<(SnapshotPart, Partial)>,
-    results: Vec<Option<Partial>>,
-    purpose: Purpose,
-    cut: &Cut,
-) -> Vec<(SnapshotPart, Partial)> {
+/// Corrects the stored partial aggregates of `parts` to the task's cut, and stores the results. Returns
+/// those, and the parts whose correction has failed or would cost too much.
+async fn correct_stored_partials(
+    corrector: &mut Corrector<'_>,
+    parts: &[SnapshotPart],
+) -> (Vec<(SnapshotPart, Partial)>, Vec<SnapshotPart>) {
+    let (view, cut) = (corrector.view, &corrector.environment.get_read_plan().cut);
+    let mut stored = view.find_partials(parts, cut);
+    if stored.is_empty() {
+        return Default::default();
+    }
+    let correct_all = async {
+        corrector.reader.fetch_changes(&list_labels(&stored)).await?;
+        // Other tasks have left nearer labels meanwhile, which the same changes usually serve.
+        stored = view.find_partials(parts, cut);
+        corrector.correct_partials(&stored).await
+    };
+    let results = correct_all.await.unwrap_or_else(|error| {
+        tracing::debug!(%error, "cannot correct partial aggregates");
+        vec![None; stored.len()]
+    });
     let (partials, failed): (Vec<_>, Vec<_>) = (stored.into_iter().zip(results))
         .map(|((part, _), result)| match result {
             Some(partial) => Ok((part, partial)),
             None => Err(part),
         })
         .partition_result();
-    let has_removed = view.remove_partials(failed.iter().map(|part| part.segment.get_id()), cut);
     view.store_partials(
         partials.iter().map(|(part, partial)| (part.segment.get_id(), partial.clone())),
     );
-    if count_rows(partials.iter().map(|(part, _)| part)) > count_rows(&failed) {
-        view.record_hit(purpose);
-    } else if has_removed {
-        view.record_failure(purpose);
-    }
-    partials
+    (partials, failed)
+}
+
+/// Returns the distinct `parts` that have none of `partials`.
+fn list_missing_parts<'a>(
+    parts: impl IntoIterator<Item = &'a SnapshotPart>,
+    partials: &[(SnapshotPart, Partial)],
+) -> Vec<SnapshotPart> {
+    let mut ids: HashSet<_> = partials.iter().map(|(part, _)| part.segment.get_id()).collect();
+    parts.into_iter().filter(|part| ids.insert(part.segment.get_id())).cloned().collect()
 }
 
 fn count_rows<'a>(parts: impl IntoIterator<Item = &'a SnapshotPart>) -> usize {

@@ -1,6 +1,6 @@
 //! The partial aggregates of one view in one partition, and the decision to build further ones.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -9,15 +9,15 @@ use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use rumordb_execution::ReadDeadline;
 use rumordb_kernels::Groups;
 use rumordb_segment::Segment;
 use rumordb_storage::SnapshotPart;
 use rumordb_types::{Cut, PartitionId, SqlResult};
+use tokio::sync::OwnedMutexGuard;
 
 use super::PartialAggregates;
 use super::aggregation::ViewProgram;
-use super::dimensions::KnownRows;
+use super::known_rows::KnownRows;
 use super::slopes::Slopes;
 use crate::specification::ScanSpecification;
 
@@ -32,8 +32,9 @@ const MAX_VERSION_COUNT: usize = 4;
 const OLD_VERSION_RETENTION_PERIOD: Duration = Duration::from_secs(3);
 /// How long a task waits for another that makes no progress, because admission control may have paused it.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// The same if that task builds, and so may wait for the owners of a dimension.
-const BUILD_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// The same for a build, which ends by itself. A task that stopped waiting would scan the same rows and
+/// repeat the same lookups. Admission control resumes a paused build once the waiting tasks are idle.
+const BUILD_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const ESTIMATED_PROGRAM_BYTES: usize = 16 << 10;
 const ESTIMATED_PARTIAL_BYTES: usize = 1 << 10;
 const ESTIMATED_KNOWN_ROW_BYTES: usize = 160;
@@ -41,8 +42,8 @@ const ESTIMATED_KNOWN_ROW_BYTES: usize = 160;
 pub(super) struct View {
     pub specification: ScanSpecification,
     pub partition: PartitionId,
-    /// Held while a task corrects or builds, so that no other repeats its work. No answer depends on it.
-    work_lock: tokio::sync::Mutex<()>,
+    /// Held while a task builds, or corrects many rows, so that no other repeats its work. No answer depends on it.
+    work_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether the task that holds the lock builds.
     is_building: AtomicBool,
     /// The number of steps that tasks have made.
@@ -77,8 +78,8 @@ struct ViewState {
     usage: Usage,
     /// By [`Purpose`].
     backoffs: [Backoff; 2],
-    /// The indices of the dimensions whose changed keys a task has searched for.
-    searched_dimensions: HashSet<usize>,
+    /// By the index of a dimension, the cut of the first task that has searched for its changed keys.
+    first_searches: HashMap<usize, Cut>,
     /// The row count of the largest segment that had too many groups, and the time of that attempt.
     rejection: Option<(usize, Instant)>,
 }
@@ -98,16 +99,25 @@ pub(super) struct Partial {
     pub segment: Weak<Segment>,
     pub excluded_rows: Option<Arc<RoaringBitmap>>,
     pub label: Arc<Label>,
+    /// The groups of the build, in their order, with the shifts of the covered keys since then.
     pub base: Option<Arc<Groups>>,
-    /// The signed groups that are not yet merged into `base`.
+    /// The signed groups of all other changes.
     pub corrections: Option<Arc<Groups>>,
-    pub slopes: Arc<Slopes>,
+    pub slopes: Option<Arc<Slopes>>,
+    /// The signed slope groups of the rows that have changed since the build.
+    pub slope_corrections: Option<Arc<Groups>>,
 }
 
 /// A cut, and some rows of each dimension at that cut.
 pub(super) struct Label {
     pub cut: Cut,
     pub known_rows: Vec<Arc<KnownRows>>,
+}
+
+impl Label {
+    pub fn has_same_cut(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || self.cut.vector == other.cut.vector
+    }
 }
 
 impl Partial {
@@ -143,7 +153,7 @@ impl View {
                 },
                 Backoff::default(),
             ],
-            searched_dimensions: HashSet::new(),
+            first_searches: HashMap::new(),
             rejection: None,
         };
         Self {
@@ -189,25 +199,29 @@ impl View {
     }
 
     /// Waits for the turn of a task, and returns `None` if the task that has it makes no progress.
-    pub async fn acquire_lock(
-        &self,
-        deadline: ReadDeadline,
-    ) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        let (mut lock, mut progress_time) = (std::pin::pin!(self.work_lock.lock()), Instant::now());
+    pub async fn acquire_lock(&self) -> Option<OwnedMutexGuard<()>> {
+        let mut lock = std::pin::pin!(Arc::clone(&self.work_lock).lock_owned());
         loop {
             let step_count = self.step_count.load(Relaxed);
-            if let Ok(guard) = tokio::time::timeout(STALL_TIMEOUT, &mut lock).await {
-                self.is_building.store(false, Relaxed);
-                self.step_count.fetch_add(1, Relaxed);
-                return Some(guard);
-            } else if self.step_count.load(Relaxed) != step_count {
-                progress_time = Instant::now();
-            } else if !self.is_building.load(Relaxed)
-                || progress_time.elapsed() > deadline.limit_timeout(BUILD_STALL_TIMEOUT)
-            {
+            let was_building = self.is_building.load(Relaxed);
+            let timeout = if was_building { BUILD_STALL_TIMEOUT } else { STALL_TIMEOUT };
+            if let Ok(guard) = tokio::time::timeout(timeout, &mut lock).await {
+                return Some(self.begin_turn(guard));
+            } else if self.step_count.load(Relaxed) == step_count {
                 return None;
             }
         }
+    }
+
+    /// Returns `None` if another task has the lock.
+    pub fn try_acquire_lock(&self) -> Option<OwnedMutexGuard<()>> {
+        Some(self.begin_turn(Arc::clone(&self.work_lock).try_lock_owned().ok()?))
+    }
+
+    fn begin_turn(&self, guard: OwnedMutexGuard<()>) -> OwnedMutexGuard<()> {
+        self.is_building.store(false, Relaxed);
+        self.record_progress();
+        guard
     }
 
     /// Shows the waiting tasks that the work on a segment has ended.
@@ -217,9 +231,10 @@ impl View {
 
     /// Records a search for the changed keys of `dimension`, and returns whether it deserves an index.
     /// Those of a standby replica would take the memory of the indexes that queries use.
-    pub fn record_search(&self, dimension: usize) -> bool {
+    pub fn record_search(&self, dimension: usize, cut: &Cut) -> bool {
         let mut state = self.state.lock();
-        !state.searched_dimensions.insert(dimension) && state.usage.hit_time.is_some()
+        let first_cut = state.first_searches.entry(dimension).or_insert_with(|| cut.clone());
+        first_cut.vector != cut.vector && state.usage.hit_time.is_some()
     }
 
     /// Records that a task has corrected most partial aggregates.
@@ -249,6 +264,7 @@ impl View {
     pub fn claim_build(&self, purpose: Purpose) -> bool {
         let may_build = !self.skip_build(purpose);
         self.is_building.store(may_build, Relaxed);
+        self.record_progress();
         may_build
     }
 
@@ -293,7 +309,6 @@ impl View {
                 versions.drain(..versions.len().saturating_sub(MAX_VERSION_COUNT));
             }
         }
-        self.step_count.fetch_add(1, Relaxed);
         self.update_size(&state);
     }
 
@@ -328,19 +343,20 @@ impl View {
 
     fn update_size(&self, state: &ViewState) {
         let partials = state.partials.values().flatten().map(|(partial, _)| partial);
-        let groups = partials.clone().flat_map(Partial::list_groups);
+        let groups = partials
+            .clone()
+            .flat_map(|partial| partial.list_groups().chain(partial.slope_corrections.as_deref()));
         let groups =
             groups.unique_by(|&groups| std::ptr::from_ref(groups)).map(Groups::get_byte_count);
+        let slopes = partials.clone().flat_map(|partial| &partial.slopes);
+        let slope_sizes =
+            slopes.unique_by(|slopes| Arc::as_ptr(slopes)).map(|slopes| slopes.get_byte_count());
         let labels = partials.map(|partial| &partial.label).unique_by(|label| Arc::as_ptr(label));
         let known_rows =
             labels.flat_map(|label| &label.known_rows).unique_by(|rows| Arc::as_ptr(rows));
-        // The versions of a segment share most slopes.
-        let slope_sizes = state.partials.values().filter_map(|versions| {
-            versions.iter().map(|(partial, _)| partial.slopes.get_byte_count()).max()
-        });
         let size = groups.chain(slope_sizes).sum::<usize>()
             + state.partials.len() * ESTIMATED_PARTIAL_BYTES
-            + known_rows.map(|rows| rows.len()).sum::<usize>() * ESTIMATED_KNOWN_ROW_BYTES;
+            + known_rows.map(|rows| rows.count_rows()).sum::<usize>() * ESTIMATED_KNOWN_ROW_BYTES;
         self.partial_byte_count.store(size, Relaxed);
     }
 }

@@ -56,7 +56,7 @@ enum Group {
 #[derive(Default)]
 struct GroupTotals {
     totals: hashbrown::HashMap<Group, Total>,
-    editable_units: hashbrown::HashMap<(Group, usize), i64>,
+    editable_units: hashbrown::HashMap<Group, hashbrown::HashMap<usize, i64>>,
 }
 
 impl GroupTotals {
@@ -70,10 +70,12 @@ impl GroupTotals {
             .totals
             .into_iter()
             .for_each(|(group, total)| self.add_total(group, total.sale_count, total.cents));
-        other
-            .editable_units
-            .into_iter()
-            .for_each(|(key, units)| *self.editable_units.entry(key).or_default() += units);
+        for (group, other_units) in other.editable_units {
+            let units = self.editable_units.entry(group).or_default();
+            other_units
+                .into_iter()
+                .for_each(|(rank, count)| *units.entry(rank).or_default() += count);
+        }
         self
     }
 }
@@ -137,7 +139,7 @@ impl Model {
         let mut add_to_group = |group, deduction: i64| {
             groups.add_total(group, sign, units * item.price_cents - deduction);
             if rank < self.editable_item_count {
-                *groups.editable_units.entry((group, rank)).or_default() += units;
+                *groups.editable_units.entry(group).or_default().entry(rank).or_default() += units;
             }
         };
         add_to_group(Group::Revenue { region_index, week }, discount);
@@ -188,13 +190,13 @@ impl Model {
     }
 
     fn list_groups(&self, query_name: &str, edited_prices: &[i64], fee_cents: i64) -> Rows {
-        let mut totals = self.groups.totals.clone();
-        for (&(group, rank), units) in &self.groups.editable_units {
-            let increase =
-                edited_prices.get(rank).map_or(0, |cents| cents - self.items[rank].price_cents);
-            totals.entry(group).or_default().cents += units * increase;
-        }
-        let format_row = |(group, Total { sale_count, cents })| {
+        let increases = edited_prices.iter().zip(&self.items);
+        let increases = increases.map(|(cents, item)| cents - item.price_cents).collect_vec();
+        let sum_increases = |group| -> i64 {
+            let units = self.groups.editable_units.get(&group).into_iter().flatten();
+            units.map(|(&rank, count)| count * increases.get(rank).unwrap_or(&0)).sum()
+        };
+        let format_row = |(&group, &Total { sale_count, cents })| {
             let mut row = match (query_name, group) {
                 ("revenue_by_region_week", Group::Revenue { region_index, week })
                 | ("floor_without_items", Group::FixedPriceRevenue { region_index, week }) => {
@@ -221,10 +223,10 @@ impl Model {
                 }
                 _ => return None,
             };
-            row.push(format_cents(cents - sale_count * fee_cents));
+            row.push(format_cents(cents + sum_increases(group) - sale_count * fee_cents));
             (sale_count > 0).then_some(row)
         };
-        let mut rows: Rows = totals.into_iter().filter_map(format_row).collect();
+        let mut rows: Rows = self.groups.totals.iter().filter_map(format_row).collect();
         rows.sort();
         rows
     }

@@ -51,6 +51,7 @@ pub(crate) use row_reader::{
 use rumordb_execution::Executor;
 use rumordb_types::{ReclaimableCache, SqlResult};
 pub use saved::{restore_dimension_cache, save_dimension_cache};
+pub(crate) use segment_keys::deduplicate_hashes;
 
 /// Makes the node of `executor` keep the dimension columns that its scans look up. All nodes of a
 /// cluster must do so, or none. Call it on the network's runtime.

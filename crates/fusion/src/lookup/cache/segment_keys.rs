@@ -204,7 +204,7 @@ pub(super) fn select_visible_keys(
 }
 
 /// Returns the distinct `hashes` in ascending order, and the index among those of each of `hashes`.
-pub(super) fn deduplicate_hashes(hashes: &[u64]) -> (Vec<u64>, Vec<u32>) {
+pub(crate) fn deduplicate_hashes(hashes: &[u64]) -> (Vec<u64>, Vec<u32>) {
     let (mut sorted, mut entries, mut last_entry) = (sort_hashes(hashes), vec![0; hashes.len()], 0);
     for (index, &unsorted_index) in sorted.row_indices.iter().enumerate() {
         last_entry += usize::from(sorted.hashes[index] != sorted.hashes[last_entry]);
