@@ -145,6 +145,14 @@ def measure_pages(expected: Rows, cluster_directory: Path) -> list[str]:
 
 def measure_query(connection: Connection, sql: str, expected: Rows, run_count: int) -> str:
     """Return the medians of the CPU nanoseconds for each sale, and of the milliseconds."""
+    cpu_seconds, seconds = measure_seconds(connection, sql, expected, run_count)
+    return f"{cpu_seconds / SALE_COUNT * 1e9:.1f}, {seconds * 1e3:.0f}"
+
+
+def measure_seconds(
+    connection: Connection, sql: str, expected: Rows, run_count: int
+) -> tuple[float, float]:
+    """Return the medians of the CPU seconds and of the elapsed seconds."""
     cpu_seconds, wall_seconds = [], []
     for _ in range(run_count):
         seconds, rows = time_query(connection, sql)
@@ -152,7 +160,7 @@ def measure_query(connection: Connection, sql: str, expected: Rows, run_count: i
         usage = connection.execute("SELECT sum(cpu_seconds) FROM system.last_query").fetchall()
         cpu_seconds.append(float(str(usage[0][0])))
         wall_seconds.append(seconds)
-    return f"{median(cpu_seconds) / SALE_COUNT * 1e9:.1f}, {median(wall_seconds) * 1e3:.0f}"
+    return median(cpu_seconds), median(wall_seconds)
 
 
 @contextmanager

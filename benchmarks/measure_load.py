@@ -26,16 +26,24 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=0.01, help="1 is 3e9 sales")
     parser.add_argument("--wide", action="store_true", help="rows of about 670 bytes")
     parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument(
+        "--memory-mib", type=int, help="of each node; a lower limit makes the blocks smaller"
+    )
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--lookup-connections", type=int, nargs="*", default=[1, 12])
     arguments = parser.parse_args()
+    node_options = [f"--memory-mib={arguments.memory_mib}"] if arguments.memory_mib else []
     with tempfile.TemporaryDirectory() as name:
         data_directory = Path(name)
         generate_files(arguments.scale, data_directory, *["--wide"] * arguments.wide)
         for _ in range(arguments.runs):
             print(json.dumps({"duckdb": measure_duckdb(data_directory)}), flush=True)
             report = measure_rumordb(
-                data_directory, arguments.scale, arguments.nodes, arguments.lookup_connections
+                data_directory,
+                arguments.scale,
+                arguments.nodes,
+                node_options,
+                arguments.lookup_connections,
             )
             print(json.dumps({"rumordb": report}), flush=True)
 
@@ -53,11 +61,18 @@ def measure_duckdb(data_directory: Path) -> dict[str, float]:
 
 
 def measure_rumordb(
-    data_directory: Path, scale: float, node_count: int, connection_counts: Sequence[int]
+    data_directory: Path,
+    scale: float,
+    node_count: int,
+    node_options: Sequence[str],
+    connection_counts: Sequence[int],
 ) -> dict[str, object]:
     """Load a cluster. The CPU time of the nodes and the bytes include compaction."""
     os.sync()
-    with tempfile.TemporaryDirectory() as name, start_cluster(directory := Path(name), node_count):
+    with (
+        tempfile.TemporaryDirectory() as name,
+        start_cluster(directory := Path(name), node_count, *node_options),
+    ):
         processes = [psutil.Process(node["pid"]) for node in read_nodes(directory)]
         start, cpu_start = time.time(), sum(os.times()[2:4])
         load_table(data_directory, directory, "sales")

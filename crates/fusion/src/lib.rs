@@ -24,8 +24,8 @@ mod task;
 mod wire;
 
 pub use lookup::{
-    count_uncached_segments, limit_dimension_cache, list_cached_values, restore_dimension_cache,
-    save_dimension_cache, start_dimension_cache, start_lookup_service,
+    count_spilled_blocks, count_uncached_segments, limit_dimension_cache, list_cached_values,
+    restore_dimension_cache, save_dimension_cache, start_dimension_cache, start_lookup_service,
 };
 pub use node::FusedScanNode;
 pub use partials::{

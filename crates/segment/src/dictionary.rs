@@ -118,7 +118,7 @@ impl Dictionary {
     }
 
     /// Returns the code of each of the ascending `hashes` in a dictionary of integers.
-    pub(crate) fn find_integer_codes(&self, hashes: &[u64]) -> SqlResult<Vec<Option<u32>>> {
+    pub fn find_integer_codes(&self, hashes: &[u64]) -> SqlResult<Vec<Option<u32>>> {
         let DictionaryPages::Hashes(pages) = &self.pages else {
             return Err(SqlError::internal("expected a dictionary of integers"));
         };

@@ -31,8 +31,8 @@ pub struct DictionaryIndex {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fingerprints {
     lowest_hash: u64,
-    /// The number of hash values in a bucket.
-    bucket_width: u64,
+    /// The number of buckets for each hash value, as a multiple of 2^-64.
+    bucket_scale: u64,
     /// The first code of each bucket, and then the entry count.
     bucket_starts: Vec<u32>,
     values: Bytes,
@@ -44,14 +44,17 @@ impl Fingerprints {
         let lowest_hash = hashes.first().copied().unwrap_or(0);
         let bucket_count = 2 + hashes.len() / ENTRIES_PER_BUCKET;
         let span = hashes.last().map_or(0, |highest_hash| highest_hash - lowest_hash);
-        let bucket_width = span / bucket_count as u64 + 1;
+        let bucket_scale = ((bucket_count as u128) << 64) / (u128::from(span) + 1);
+        let bucket_scale = u64::try_from(bucket_scale).unwrap_or(u64::MAX);
         let mut bucket_starts = vec![0; bucket_count + 1];
-        for hash in hashes {
-            bucket_starts[((hash - lowest_hash) / bucket_width) as usize + 1] += 1;
+        for (hash, end) in hashes.iter().zip(1..) {
+            bucket_starts[find_bucket(hash - lowest_hash, bucket_scale) + 1] = end;
         }
-        (0..bucket_count).for_each(|bucket| bucket_starts[bucket + 1] += bucket_starts[bucket]);
+        for bucket in 0..bucket_count {
+            bucket_starts[bucket + 1] = bucket_starts[bucket + 1].max(bucket_starts[bucket]);
+        }
         let values = hashes.iter().copied().map(compute_fingerprint).collect();
-        Self { lowest_hash, bucket_width, bucket_starts, values }
+        Self { lowest_hash, bucket_scale, bucket_starts, values }
     }
 
     /// Returns the number of hashes.
@@ -60,8 +63,8 @@ impl Fingerprints {
     }
 
     fn may_contain(&self, hash: u64) -> bool {
-        let bucket = hash.wrapping_sub(self.lowest_hash) / self.bucket_width;
-        let Some(&[start, end, ..]) = self.bucket_starts.get(bucket as usize..) else {
+        let bucket = find_bucket(hash.wrapping_sub(self.lowest_hash), self.bucket_scale);
+        let Some(&[start, end, ..]) = self.bucket_starts.get(bucket..) else {
             return false;
         };
         self.values[start as usize..end as usize].contains(&compute_fingerprint(hash))
@@ -138,6 +141,10 @@ impl DictionaryIndex {
         let dictionary = column.as_ref().and_then(Column::get_dictionary);
         visit(dictionary.ok_or_else(|| SqlError::internal("the segment has been dropped"))?)
     }
+}
+
+fn find_bucket(hash_offset: u64, bucket_scale: u64) -> usize {
+    ((u128::from(hash_offset) * u128::from(bucket_scale)) >> 64) as usize
 }
 
 fn compute_fingerprint(hash: u64) -> u8 {

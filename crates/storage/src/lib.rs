@@ -15,6 +15,7 @@
 //! outlives a call, and the crate reaches files and time only through its parameters.
 
 mod blocks;
+mod cache_file;
 mod changed_keys;
 mod changed_rows;
 mod commit_cache;
@@ -65,6 +66,7 @@ mod void_ddl;
 mod write_summary;
 
 pub use blocks::{BlockBuilder, build_blocks};
+pub use cache_file::{CacheFile, CachedBytes};
 pub use changed_rows::{ChangedRows, CutRange, SequenceBounds};
 pub use conflicts::archive::ARCHIVE_SCHEMA;
 pub use conflicts::forced_purges::build_forced_purge_conflicts;

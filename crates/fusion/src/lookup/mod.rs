@@ -27,8 +27,8 @@ pub(crate) use cache::{
     RefreshCut, RowReader, deduplicate_hashes,
 };
 pub use cache::{
-    count_uncached_segments, limit_dimension_cache, list_cached_values, restore_dimension_cache,
-    save_dimension_cache, start_dimension_cache,
+    count_spilled_blocks, count_uncached_segments, limit_dimension_cache, list_cached_values,
+    restore_dimension_cache, save_dimension_cache, start_dimension_cache,
 };
 pub(crate) use client::LookupClient;
 pub use service::start_lookup_service;

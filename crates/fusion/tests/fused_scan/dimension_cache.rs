@@ -146,13 +146,7 @@ async fn shared_changes_are_exact_at_cuts_before_and_after_their_own() {
 /// The first limit takes the hashes from the blocks, and the second also evicts some of those.
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_join_is_exact_in_a_cache_that_is_too_small() {
-    let mut tables = generate_tables(150_000);
-    tables.truncate(3);
-    for (row, index) in tables[0].rows.iter_mut().zip(0..) {
-        row[1] = build_item_id(index * 7919 % 4001);
-    }
-    let mut fixture = Fixture::start(3, tables, 1 << 30).await;
-    fixture.enable_dimension_cache();
+    let mut fixture = start_with_dictionaries(150_000, 4001).await;
     compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
     let mut random = StdRng::seed_from_u64(1);
     for size_limit in [200_000, 70_000] {
@@ -164,6 +158,72 @@ async fn cached_join_is_exact_in_a_cache_that_is_too_small() {
             compare_with_uncached(&fixture, sql, Mode::SendKeys).await;
         }
     }
+    fixture.cluster.shutdown().await;
+}
+
+/// Each of `item_count` items is sold equally often, so that the segments have large dictionaries.
+async fn start_with_dictionaries(sale_count: i64, item_count: i64) -> Fixture {
+    let mut tables = generate_tables(sale_count);
+    tables.truncate(3);
+    for (row, index) in tables[0].rows.iter_mut().zip(0..) {
+        row[1] = build_item_id(index * 7919 % item_count);
+    }
+    let fixture = Fixture::start(3, tables, 1 << 30).await;
+    fixture.enable_dimension_cache();
+    fixture
+}
+
+/// Repeats a query until blocks are in the file. Compaction can replace their segments at any time.
+async fn wait_for_spilled_blocks(fixture: &Fixture) {
+    let repeat_query = async {
+        while fixture.count_spilled_blocks() == 0 {
+            compare_with_uncached(fixture, QUERIES[1], Mode::SendKeys).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), repeat_query).await.unwrap();
+}
+
+/// The queries read different columns, at old and new cuts, while the limit moves blocks both ways.
+#[tokio::test(flavor = "multi_thread")]
+async fn spilled_blocks_are_exact_at_every_cut_of_a_random_history() {
+    let mut fixture = start_with_dictionaries(150_000, 4001).await;
+    let mut random = StdRng::seed_from_u64(2);
+    let mut cuts = vec![fixture.runner.read_plan.cut.clone()];
+    for size_limit in [30_000, 100_000, usize::MAX, 30_000] {
+        fixture.limit_dimension_caches(size_limit);
+        if size_limit == 30_000 {
+            wait_for_spilled_blocks(&fixture).await;
+        }
+        for _ in 0..5 {
+            let mutations = generate_mutations(&fixture, &mut random);
+            let mut token = fixture.cluster.commit_visibly(mutations).await;
+            token.join(cuts.last().unwrap());
+            cuts.push(token.clone());
+            // A refresh logs the changes meanwhile.
+            tokio::time::sleep(Duration::from_millis(random.random_range(0..700))).await;
+            for cut in [cuts.choose(&mut random).unwrap(), &token] {
+                fixture.runner.read_plan.cut = cut.clone();
+                let sql = QUERIES.choose(&mut random).unwrap();
+                compare_with_uncached(&fixture, sql, Mode::SendKeys).await;
+            }
+        }
+    }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spilled_blocks_return_to_memory_once_it_has_room() {
+    let fixture = start_with_dictionaries(150_000, 4001).await;
+    fixture.limit_dimension_caches(30_000);
+    wait_for_spilled_blocks(&fixture).await;
+    fixture.limit_dimension_caches(usize::MAX);
+    let wait_for_blocks = async {
+        while fixture.count_spilled_blocks() > 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait_for_blocks).await.unwrap();
+    compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
     fixture.cluster.shutdown().await;
 }
 
@@ -190,16 +250,21 @@ async fn cached_join_is_exact_before_and_after_too_many_changes() {
     fixture.cluster.shutdown().await;
 }
 
-/// The blocks have more keys than the feed changes, so they are updated instead of fetched again.
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_join_is_exact_around_a_price_feed() {
-    let mut tables = generate_tables(240_000);
-    tables.truncate(3);
-    for (row, index) in tables[0].rows.iter_mut().zip(0..) {
-        row[1] = build_item_id(index * 7919 % 50_021);
-    }
-    let mut fixture = Fixture::start(3, tables, 1 << 30).await;
-    fixture.enable_dimension_cache();
+    check_price_feed(start_with_dictionaries(240_000, 50_021).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spilled_blocks_are_exact_around_a_price_feed() {
+    let fixture = start_with_dictionaries(600_000, 20_011).await;
+    fixture.limit_dimension_caches(100_000);
+    wait_for_spilled_blocks(&fixture).await;
+    check_price_feed(fixture).await;
+}
+
+/// The blocks have more keys than the feed changes, so they are updated instead of fetched again.
+async fn check_price_feed(mut fixture: Fixture) {
     compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
     let changes = (0..36_000).map(|rank| match (build_item_id(rank), rank % 9) {
         (id, 0) => Operation::Delete { key: vec![id] },

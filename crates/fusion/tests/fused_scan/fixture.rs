@@ -26,9 +26,9 @@ use rumordb_execution::{
 };
 use rumordb_fusion::{
     FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PlanningContext, SharingPolicy,
-    count_partial_aggregates, count_uncached_segments, fuse_plan, limit_dimension_cache,
-    list_cached_values, list_view_values, start_dimension_cache, start_lookup_service,
-    start_partial_aggregates, start_scan_sharing,
+    count_partial_aggregates, count_spilled_blocks, count_uncached_segments, fuse_plan,
+    limit_dimension_cache, list_cached_values, list_view_values, start_dimension_cache,
+    start_lookup_service, start_partial_aggregates, start_scan_sharing,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -157,6 +157,10 @@ impl Fixture {
         let sizes =
             self.executors.iter().map(|executor| limit_dimension_cache(executor, size_limit));
         sizes.max().unwrap()
+    }
+
+    pub fn count_spilled_blocks(&self) -> usize {
+        self.executors.iter().map(|executor| count_spilled_blocks(executor)).sum()
     }
 
     pub fn count_uncached_segments(&self) -> usize {

@@ -7,12 +7,13 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::common::Column;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rumordb_kernels::{
     IntegerVector, RankIndex, build_bitmap, filter_values, find_slice, list_set_bits,
 };
-use rumordb_types::SqlResult;
 use rumordb_types::layout::split_hash_space;
+use rumordb_types::{HashRange, SqlResult};
 
 use super::block::{Block, CachedColumn, EntryValues, SegmentBlock};
 use super::gather::RowCaller;
@@ -20,7 +21,7 @@ use super::protocol::project_schema;
 use super::segment_keys::{StoredKeys, deduplicate_hashes};
 use super::state::{BlockId, CachedDimension, Contents, KeyColumn};
 use crate::lookup::LookupClient;
-use crate::resources::reserve_memory;
+use crate::resources::{reserve_memory, spawn_task};
 use crate::specification::Expression;
 use crate::wire::build_protocol_error;
 
@@ -31,6 +32,9 @@ const BYTES_PER_VALUE: usize = 8;
 /// The number of keys that are sorted or searched together, within a core's cache. Fresh memory for
 /// whole lists would cost more in page faults than the computation does.
 const KEYS_PER_RANGE: usize = 24_000;
+
+/// An assembly of more keys is *large*. It runs as parallel tasks, between which other queries run.
+const KEYS_PER_TASK: usize = 12 * KEYS_PER_RANGE;
 
 /// The number of blocks without their hashes in which keys are searched. The next would supply few
 /// further keys, and the cost of a new segment would grow with the table.
@@ -91,9 +95,45 @@ impl KeyRange {
     }
 }
 
+/// What [`Assembly`] has for some consecutive ranges of hashes.
+struct UnionPart {
+    members: Vec<BooleanBufferBuilder>,
+    ranges: Vec<KeyRange>,
+    unknown_keys: Vec<u64>,
+}
+
+impl UnionPart {
+    /// Unites the keys that `hash_lists` have in `hash_ranges`, and finds them in `sources`.
+    fn unite_keys(
+        hash_lists: &[ScalarBuffer<u64>],
+        sources: &[SegmentBlock],
+        hash_ranges: &[HashRange],
+    ) -> Self {
+        let mut members = hash_lists.iter().map(|_| BooleanBufferBuilder::new(0)).collect_vec();
+        let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::new());
+        for range in hash_ranges {
+            let slices =
+                hash_lists.iter().map(|hashes| &hashes[find_slice(hashes, range)]).collect_vec();
+            if let [keys] = slices[..] {
+                members[0].append_n(keys.len(), true);
+                ranges.push(KeyRange::find_keys(keys, sources, &mut unknown_keys));
+                continue;
+            }
+            let (keys, indices) = deduplicate_hashes(&slices.concat());
+            let mut indices = indices.into_iter();
+            for (members, slice) in members.iter_mut().zip(slices) {
+                members
+                    .append_buffer(&build_bitmap(keys.len(), indices.by_ref().take(slice.len())));
+            }
+            ranges.push(KeyRange::find_keys(&keys, sources, &mut unknown_keys));
+        }
+        Self { members, ranges, unknown_keys }
+    }
+}
+
 impl Assembly {
     /// Reads the keys of `key_columns`, and finds their values of `columns` in `contents`.
-    pub fn start_assembly(
+    pub async fn start_assembly(
         key_columns: &[KeyColumn],
         columns: &[Arc<CachedColumn>],
         contents: &Contents,
@@ -103,28 +143,38 @@ impl Assembly {
         let byte_count = key_count * (BYTES_PER_KEY + BYTES_PER_VALUE * columns.len());
         let reservation = reserve_memory(pool, "keys of new segments", byte_count)?;
         let read_keys = |source: &KeyColumn| {
-            let keys = contents.blocks.get(&source.get_block_id()).map(|stored| &stored.keys);
-            if let Some((keys, hashes)) = keys.and_then(|keys| Some((keys, keys.get_hashes()?))) {
-                return Ok(((source.get_block_id(), Arc::clone(keys)), hashes.clone()));
+            let keys = contents.blocks.get(&source.get_block_id()).map(|block| block.keys.clone());
+            let source = source.clone();
+            move || {
+                if let Some((keys, hashes)) =
+                    keys.and_then(|keys| keys.get_hashes().cloned().map(|hashes| (keys, hashes)))
+                {
+                    return Ok(((source.get_block_id(), keys), hashes));
+                }
+                let (keys, hashes) = StoredKeys::read_keys(&source.segment, &source.column)?;
+                Ok(((source.get_block_id(), Arc::new(keys)), hashes))
             }
-            let (keys, hashes) = StoredKeys::read_keys(&source.segment, &source.column)?;
-            Ok(((source.get_block_id(), Arc::new(keys)), hashes))
         };
-        let (segments, hash_lists): (Vec<_>, Vec<_>) =
-            key_columns.iter().map(read_keys).collect::<SqlResult<_>>()?;
-        let sources = choose_sources(contents, columns);
+        let is_large = key_count > KEYS_PER_TASK;
+        let key_lists = run_jobs(key_columns.iter().map(read_keys).collect(), is_large).await?;
+        let (segments, hash_lists): (Vec<_>, Vec<_>) = key_lists.into_iter().unzip();
+        let inputs = Arc::new((hash_lists, choose_sources(contents, columns, is_large)));
+        let hash_ranges = Vec::from_iter(split_hash_space(1 + key_count / KEYS_PER_RANGE));
+        let unite_ranges = |hash_ranges: &[HashRange]| {
+            let (inputs, hash_ranges) = (Arc::clone(&inputs), hash_ranges.to_vec());
+            move || Ok(UnionPart::unite_keys(&inputs.0, &inputs.1, &hash_ranges))
+        };
+        let jobs = hash_ranges.chunks(KEYS_PER_TASK / KEYS_PER_RANGE).map(unite_ranges).collect();
+        let parts = run_jobs(jobs, is_large).await?;
         let mut members = segments.iter().map(|_| BooleanBufferBuilder::new(0)).collect_vec();
-        let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::with_capacity(key_count));
-        for range in split_hash_space(1 + key_count / KEYS_PER_RANGE) {
-            let slices =
-                hash_lists.iter().map(|hashes| &hashes[find_slice(hashes, &range)]).collect_vec();
-            let (keys, indices) = deduplicate_hashes(&slices.concat());
-            let mut indices = indices.into_iter();
-            for (members, slice) in members.iter_mut().zip(slices) {
-                members
-                    .append_buffer(&build_bitmap(keys.len(), indices.by_ref().take(slice.len())));
+        let unknown_count = parts.iter().map(|part| part.unknown_keys.len()).sum();
+        let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::with_capacity(unknown_count));
+        for mut part in parts {
+            for (members, part_members) in members.iter_mut().zip(&mut part.members) {
+                members.append_buffer(&part_members.finish());
             }
-            ranges.push(KeyRange::find_keys(&keys, &sources, &mut unknown_keys));
+            ranges.extend(part.ranges);
+            unknown_keys.extend(part.unknown_keys);
         }
         Ok(Self {
             columns: columns.to_vec(),
@@ -223,13 +273,35 @@ pub(super) async fn fetch_by_scan(
     }
 }
 
-/// Returns the blocks that are searched for the keys of new segments, in that order.
-fn choose_sources(contents: &Contents, columns: &[Arc<CachedColumn>]) -> Vec<SegmentBlock> {
+/// Returns the results of `jobs`, which run as parallel tasks if `is_parallel`.
+async fn run_jobs<T: Send + 'static>(
+    jobs: Vec<impl FnOnce() -> SqlResult<T> + Send + 'static>,
+    is_parallel: bool,
+) -> SqlResult<Vec<T>> {
+    if !is_parallel {
+        return jobs.into_iter().map(|job| job()).collect();
+    }
+    let tasks = stream::iter(jobs).map(|job| spawn_task(async move { job() }));
+    let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+    tasks.buffered(thread_count).boxed().try_collect().await
+}
+
+/// Returns the blocks that are searched for the keys of new segments, in that order. A large assembly
+/// skips those without hashes: it calls the owners anyway, which find a key sooner.
+fn choose_sources(
+    contents: &Contents,
+    columns: &[Arc<CachedColumn>],
+    is_large: bool,
+) -> Vec<SegmentBlock> {
     let blocks = contents.blocks.values().filter_map(|stored| stored.select_columns(columns));
     let (mut sources, indexed_blocks): (Vec<_>, Vec<_>) = blocks
         .sorted_by_key(|block| Reverse(block.keys.get_count()))
         .partition(|block| block.keys.get_hashes().is_some());
-    sources.extend(indexed_blocks.into_iter().take(MAX_INDEXED_SOURCE_COUNT));
+    sources.extend(indexed_blocks.into_iter().take(if is_large {
+        0
+    } else {
+        MAX_INDEXED_SOURCE_COUNT
+    }));
     sources
 }
 

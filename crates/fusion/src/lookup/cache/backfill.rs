@@ -16,12 +16,16 @@ use super::bulk_changes::update_stale_blocks;
 use super::gather::RowCaller;
 use super::protocol::RowResponse;
 use super::refresh::Inventory;
-use super::state::{CachedDimension, DimensionCache, KeyColumn, extract_changes};
+use super::state::{CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes};
 
 /// A step builds blocks until it has this many keys, or this part of all missing ones as a divisor.
 const KEYS_PER_STEP: usize = 500_000;
 const STEP_SHARE_DIVISOR: usize = 8;
-/// It also builds all blocks of up to this many keys.
+/// A key needs about half of this many bytes during its step, which the capacity of the cache limits.
+const CAPACITY_PER_STEP_KEY: usize = 64;
+/// The size of a 64-bit value, divided by the estimate of a value.
+const WIDEST_VALUE_FACTOR: usize = 2;
+/// A step also builds all blocks of up to this many keys.
 const MAX_SMALL_KEY_COUNT: usize = 65_536;
 
 /// Builds some missing blocks of `dimension` at the cut of `response`, which has its `columns`.
@@ -37,22 +41,24 @@ pub(super) async fn run_backfill_step(
         let _build_lock =
             if only_used { Some(cache.build_failure_time.lock().await) } else { None };
         let stale = dimension.take_stale_blocks(only_used);
-        if !stale.blocks.is_empty() {
+        if !stale.is_empty() {
             update_stale_blocks(dimension, stale, caller).await;
             return Ok(());
         }
     }
-    let Inventory { contents, mut missing, obsolete_blocks } =
+    let Inventory { contents, mut missing, spilled, obsolete_blocks } =
         Inventory::take_inventory(dimension, columns, &caller.executor)?;
     let label = contents.label.clone().unwrap_or_else(|| CutRange::from_cut(&response.cut.vector));
     let Some(changes) = extract_changes(response, dimension.schema.id, &label, columns)? else {
         return Ok(());
     };
-    missing.sort_by_cached_key(|column| {
-        let frequency = dimension.find_frequency(column.get_block_id());
-        Reverse((frequency.map(|frequency| frequency.ceil() as u64), column.estimate_key_count()))
-    });
-    cache.retain_admitted_blocks(dimension, &mut missing, columns.len());
+    for source in choose_unspilled_blocks(&cache, dimension, &contents, spilled) {
+        dimension.unspill_block(&source)?;
+        cache.evict_blocks();
+        tokio::task::yield_now().await;
+    }
+    sort_by_frequency(dimension, &mut missing);
+    cache.retain_admitted_blocks(dimension, &mut missing, columns.len(), true);
     let Some(first_id) = missing.first().map(KeyColumn::get_block_id) else { return Ok(()) };
     let (present_columns, new_columns): (Vec<_>, Vec<_>) = columns
         .iter()
@@ -63,8 +69,9 @@ pub(super) async fn run_backfill_step(
     });
 
     let missing_key_count: usize = missing.iter().map(KeyColumn::estimate_key_count).sum();
-    let (max_key_count, mut key_count) =
-        (KEYS_PER_STEP.max(missing_key_count / STEP_SHARE_DIVISOR), 0);
+    let max_key_count =
+        (missing_key_count / STEP_SHARE_DIVISOR).min(cache.get_capacity() / CAPACITY_PER_STEP_KEY);
+    let (max_key_count, mut key_count) = (max_key_count.max(KEYS_PER_STEP), 0);
     let chosen = missing.into_iter().filter(|column| {
         let is_step_full = key_count >= max_key_count;
         key_count += column.estimate_key_count();
@@ -77,7 +84,8 @@ pub(super) async fn run_backfill_step(
         &new_columns,
         &contents,
         caller.executor.get_memory_pool(),
-    )?;
+    )
+    .await?;
     let generation = contents.generation;
     // A refresh would have to copy the buffers that `contents` shares.
     drop(contents);
@@ -91,4 +99,31 @@ pub(super) async fn run_backfill_step(
         cache.evict_blocks();
     }
     Ok(())
+}
+
+/// Returns those of `spilled` whose blocks the memory admits, or must pass through to shorten the log.
+pub(super) fn choose_unspilled_blocks(
+    cache: &DimensionCache,
+    dimension: &CachedDimension,
+    contents: &Contents,
+    mut spilled: Vec<KeyColumn>,
+) -> Vec<KeyColumn> {
+    if spilled.is_empty() {
+        return spilled;
+    }
+    let outdated_ids = contents.spilled.list_outdated_blocks();
+    let outdated =
+        spilled.extract_if(.., |source| outdated_ids.contains(&source.get_block_id())).collect();
+    sort_by_frequency(dimension, &mut spilled);
+    // A block that exceeded its estimate would displace another, which would then return in turn.
+    let column_count = WIDEST_VALUE_FACTOR * dimension.list_columns().len();
+    cache.retain_admitted_blocks(dimension, &mut spilled, column_count, false);
+    [outdated, spilled].concat()
+}
+
+fn sort_by_frequency(dimension: &CachedDimension, key_columns: &mut [KeyColumn]) {
+    key_columns.sort_by_cached_key(|column| {
+        let frequency = dimension.find_frequency(column.get_block_id());
+        Reverse((frequency.map(|frequency| frequency.ceil() as u64), column.estimate_key_count()))
+    });
 }

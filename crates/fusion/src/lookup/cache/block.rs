@@ -66,6 +66,10 @@ impl CachedColumn {
     pub fn precedes_erasures(&self, erasures: &VersionVector) -> bool {
         self.erasures.as_ref().is_some_and(|own_erasures| !own_erasures.covers(erasures))
     }
+
+    pub fn is_in(self: &Arc<Self>, columns: &[Arc<Self>]) -> bool {
+        columns.iter().any(|column| Arc::ptr_eq(column, self))
+    }
 }
 
 impl EntryValues {

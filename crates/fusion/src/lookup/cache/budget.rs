@@ -130,6 +130,23 @@ pub(super) fn choose_evictions(capacity: usize, blocks: &[BlockUsage]) -> Evicti
     evictions
 }
 
+/// Returns whether `blocks` take memory from the share of the hashes.
+pub(super) fn exceeds_block_share(capacity: usize, blocks: &[BlockUsage]) -> bool {
+    blocks.iter().map(|block| block.size).sum::<usize>() > capacity - capacity / HASH_SHARE_DIVISOR
+}
+
+/// Like [`choose_evictions`], if evicted blocks move to a file. That costs less than the loss of the
+/// hashes of the small blocks, so those keep their share.
+pub(super) fn choose_spills(capacity: usize, blocks: &[BlockUsage]) -> Evictions {
+    let dropped_blocks =
+        choose_evictions(capacity - capacity / HASH_SHARE_DIVISOR, blocks).dropped_blocks;
+    let mut remaining = blocks.to_vec();
+    for &index in &dropped_blocks {
+        (remaining[index].size, remaining[index].hash_size) = (0, 0);
+    }
+    Evictions { dropped_blocks, ..choose_evictions(capacity, &remaining) }
+}
+
 fn is_small_block(size: usize, capacity: usize) -> bool {
     size <= capacity / SMALL_BLOCK_DIVISOR
 }
@@ -220,5 +237,7 @@ mod tests {
         assert_eq!(choose_evictions(CAPACITY, &blocks), expected);
         let expected = Evictions { dropped_hashes: vec![1, 2, 0], dropped_blocks: vec![2] };
         assert_eq!(choose_evictions(6000, &blocks), expected);
+        let expected = Evictions { dropped_hashes: vec![1], dropped_blocks: vec![2] };
+        assert_eq!(choose_spills(6000, &blocks), expected);
     }
 }

@@ -25,8 +25,9 @@ use super::assembly::fetch_by_scan;
 use super::block::Block;
 use super::gather::{RowCaller, build_unavailable_error};
 use super::protocol::project_schema;
+use super::refresh::list_key_columns;
 use super::segment_keys::deduplicate_hashes;
-use super::state::{CachedDimension, Contents};
+use super::state::{CachedDimension, Contents, DimensionCache, KeyColumn};
 use crate::resources::{reserve_memory, run_in_parallel};
 use crate::wire::{build_protocol_error, decode_message, encode_message};
 
@@ -100,14 +101,18 @@ pub(super) async fn update_stale_blocks(
 
 async fn try_update_blocks(
     dimension: &CachedDimension,
-    Contents { blocks, label, .. }: Contents,
+    mut stale: Contents,
     caller: &RowCaller,
 ) -> SqlResult<()> {
     let (cut, mut columns) = (&caller.read_plan.cut.vector, dimension.list_columns());
     columns.retain(|column| column.accepts_cut(cut));
-    let Some(mut range) = label.filter(|_| !blocks.is_empty()) else { return Ok(()) };
+    let Some(mut range) = stale.label.clone().filter(|_| !stale.is_empty()) else { return Ok(()) };
     range.add_cut(cut);
-    let key_count: usize = blocks.values().map(|block| block.keys.get_count()).sum();
+    let mut spilled = list_key_columns(dimension, &caller.executor)?;
+    spilled.retain(|source| stale.spilled.has_block(source.get_block_id()));
+    let key_count: usize = (stale.blocks.values().map(|block| block.keys.get_count()))
+        .chain(spilled.iter().map(KeyColumn::estimate_key_count))
+        .sum();
     let hashes =
         fetch_changed_keys(dimension, &range, key_count.min(MAX_CHANGED_KEY_COUNT), caller).await?;
     let byte_count = hashes.len() * (BYTES_PER_KEY + BYTES_PER_VALUE * columns.len());
@@ -120,6 +125,7 @@ async fn try_update_blocks(
         }
         false => fetch_by_scan(dimension, &columns, hashes.into(), caller).await?,
     });
+    let blocks = stale.blocks.extract_if(|&id, _| !stale.spilled.has_block(id)).collect_vec();
     let updates = blocks.into_iter().map(|(id, mut block)| {
         let changes = Arc::clone(&changes);
         // The update fails if compaction has removed the segment.
@@ -127,6 +133,16 @@ async fn try_update_blocks(
     });
     let blocks = run_in_parallel(updates).await?.into_iter().flatten().collect_vec();
     dimension.insert_blocks(&blocks, cut);
+    drop(blocks);
+    // The spilled blocks pass through the memory one at a time.
+    for source in spilled {
+        let Some(mut block) = stale.load_block_with_keys(&source, &columns)? else { continue };
+        block.apply_changes(&changes)?;
+        stale.spilled.remove_block(source.get_block_id());
+        dimension.insert_blocks(&[(source.get_block_id(), block)], cut);
+        caller.executor.get_node_state::<DimensionCache>().evict_blocks();
+        tokio::task::yield_now().await;
+    }
     Ok(())
 }
 

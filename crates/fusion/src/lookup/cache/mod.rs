@@ -15,7 +15,8 @@
 //! has are fetched (`assembly`). Background tasks (`refresh`, `backfill`) do that for all replicas of
 //! the node, also those that it scans only after a failure, and move the label to a recent cut.
 //!
-//! Single blocks can be evicted at any time (`budget`). Whatever they cannot serve takes the ordinary lookup.
+//! Single blocks can be evicted at any time (`budget`), and then move to a file (`spill`). Whatever the
+//! blocks cannot serve takes the ordinary lookup.
 //! A node that stops writes them to a file (`saved`). After a large change of the dimension, they are
 //! updated by column instead of by row (`bulk_changes`).
 
@@ -24,6 +25,7 @@ mod backfill;
 mod block;
 mod budget;
 mod bulk_changes;
+mod change_log;
 mod evaluation;
 #[cfg(test)]
 mod fuzz_tests;
@@ -38,6 +40,7 @@ mod saved;
 mod saved_block;
 mod segment_keys;
 mod shared_changes;
+mod spill;
 mod state;
 
 use std::sync::Arc;
@@ -57,7 +60,7 @@ pub(crate) use segment_keys::deduplicate_hashes;
 /// cluster must do so, or none. Call it on the network's runtime.
 pub fn start_dimension_cache(executor: &Arc<Executor>) {
     let cache = executor.get_node_state::<state::DimensionCache>();
-    cache.enable_cache(executor.get_memory_pool());
+    cache.enable_cache(executor.get_memory_pool(), executor.get_replication().get_storage());
     executor.register_cache(Arc::<state::DimensionCache>::downgrade(&cache));
     relay::start_row_service(executor);
     bulk_changes::start_changed_key_service(executor);
@@ -77,6 +80,12 @@ pub fn list_cached_values(executor: &Executor) -> SqlResult<Vec<ArrayRef>> {
     let dimensions = executor.get_node_state::<state::DimensionCache>().list_dimensions();
     let columns = dimensions.iter().flat_map(|dimension| dimension.list_columns());
     columns.filter_map(|column| column.encoding.list_values().transpose()).collect()
+}
+
+/// Returns the number of this node's blocks that have columns in the file.
+pub fn count_spilled_blocks(executor: &Executor) -> usize {
+    let dimensions = executor.get_node_state::<state::DimensionCache>().list_dimensions();
+    dimensions.iter().map(|dimension| dimension.copy_contents().spilled.list_ids().count()).sum()
 }
 
 /// Returns the number of this node's segments that lack a cached column, once for each join.

@@ -18,10 +18,11 @@ use super::evaluation::{Evaluator, list_input_columns};
 use super::gather::{RowCaller, build_unavailable_error, prefers_key_reads};
 use super::key_reads::KeyReads;
 use super::protocol::{RowRequest, RowResponse};
-use super::segment_keys::select_visible_keys;
+use super::segment_keys::{StoredKeys, select_visible_keys};
 use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
 };
+use crate::resources::reserve_memory;
 use crate::scan::{Program, SegmentScan};
 use crate::specification::{DimensionSource, Lookup, LookupMethod, ScanSpecification};
 
@@ -274,7 +275,7 @@ impl CacheReader {
                 dimension.insert_blocks(&blocks, &self.caller.read_plan.cut.vector);
             }
             plan.contents.blocks.extend(blocks);
-            self.set_lookup_tables(plan, changes)?;
+            self.set_lookup_tables(plan, changes).await?;
         }
         Ok(is_complete)
     }
@@ -287,6 +288,7 @@ impl CacheReader {
         let contents = lookup.dimension.copy_contents();
         let has_sources = contents.has_any_block(&lookup.columns);
         let mut budget = LazyCell::new(|| self.cache.compute_budget());
+        let can_spill = LazyCell::new(|| self.cache.can_spill());
         let (mut scans, mut new_columns) = (Vec::new(), Vec::new());
         for scan in segment_group.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
             let column_id = scan.program.table.columns[lookup.key_column].id;
@@ -302,7 +304,11 @@ impl CacheReader {
                         && key_count
                             <= scan.estimate_selected_rows(filters)? * MAX_KEYS_PER_SELECTED_ROW;
                 let frequency = lookup.dimension.find_frequency(column.get_block_id());
-                if !is_cheaper || !budget.admit_block(size, frequency.or(Some(0.0))) {
+                let mut has_room = || {
+                    budget.admit_block(size, frequency.or(Some(0.0)))
+                        || StoredKeys::has_large_dictionary(&column.column) && *can_spill
+                };
+                if !is_cheaper || !has_room() {
                     continue;
                 }
                 new_columns.push(column.clone());
@@ -338,7 +344,8 @@ impl CacheReader {
         }
         let (CachedLookup { dimension, columns, .. }, pool) =
             (plan.lookup, self.environment.get_memory_pool());
-        let assembly = Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool)?;
+        let assembly =
+            Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool).await?;
         let is_first = !plan.contents.has_any_block(columns) && !plan.lookup.is_selective;
         let is_kept = is_first || plan.is_large();
         let is_scanned = is_first
@@ -381,8 +388,8 @@ impl CacheReader {
         Block::from_rows(&rows.collect_vec(), &table.column_ids, columns)
     }
 
-    fn set_lookup_tables(&self, mut plan: LookupPlan, changes: Block) -> SqlResult<()> {
-        let CachedLookup { index, lookup, key_column, columns, .. } = plan.lookup;
+    async fn set_lookup_tables(&self, mut plan: LookupPlan<'_>, changes: Block) -> SqlResult<()> {
+        let CachedLookup { index, lookup, key_column, columns, dimension, .. } = plan.lookup;
         let pool = self.environment.get_memory_pool();
         let (mut columns, mut changes) = (columns.clone(), changes);
         if let [(_, column)] = &plan.scans[..]
@@ -401,11 +408,20 @@ impl CacheReader {
             Evaluator::compile_lookup(lookup, *index, &plan.scans[0].0.program, columns, pool)?;
         let shared = Arc::new((evaluator, changes));
         for (scan, column) in plan.scans {
-            let block = &plan.contents.blocks[&column.get_block_id()];
-            let Some(mut block) = block.select_columns(columns) else { continue };
+            let id = column.get_block_id();
+            let is_spilled = plan.contents.spilled.has_block(id);
+            let size = if is_spilled { column.estimate_block_size(columns.len()) } else { 0 };
+            let reservation = reserve_memory(pool, "spilled dimension columns", size)?;
+            let block = plan.contents.load_block(&column, columns);
+            let block = block.inspect_err(|_| dimension.remove_spilled_block(id))?;
+            let Some(mut block) = block.and_then(|block| block.select_columns(columns)) else {
+                continue;
+            };
             let (shared, key_column) = (Arc::clone(&shared), *key_column);
             let row_count = scan.count_rows();
             scan.set_lookup_table(*index, move || {
+                // The table has a reservation of its own.
+                drop(reservation);
                 let (evaluator, changes) = &*shared;
                 block.apply_changes(changes)?;
                 let SegmentBlock { keys, values } = block;
@@ -414,6 +430,9 @@ impl CacheReader {
                 let codes = keys.build_codes(key_column, column.column.clone());
                 evaluator.build_table(codes, code_values.unwrap_or(values), column, row_count)
             });
+            if is_spilled {
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use rumordb_storage::CutRange;
 use rumordb_types::{SqlResult, SqlState, VersionVector};
 
 use super::assembly::Assembly;
-use super::backfill::run_backfill_step;
+use super::backfill::{choose_unspilled_blocks, run_backfill_step};
 use super::block::{Block, CachedColumn};
 use super::gather::{RowCaller, prefers_key_reads};
 use super::protocol::{RowRequest, RowResponse};
@@ -55,6 +55,8 @@ pub(super) struct Inventory {
     pub contents: Contents,
     /// The columns of the segments whose blocks are absent or incomplete.
     pub missing: Vec<KeyColumn>,
+    /// The columns of the segments whose blocks have columns in the file.
+    pub spilled: Vec<KeyColumn>,
     /// The blocks of the segments that compaction has replaced.
     pub obsolete_blocks: Vec<BlockId>,
 }
@@ -104,7 +106,7 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
         RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
     let mut refreshes = Vec::new();
     for dimension in dimensions {
-        let refresh = Refresh::plan_refresh(dimension, &cache, &caller)?;
+        let refresh = Refresh::plan_refresh(dimension, &cache, &caller).await?;
         let current_label = CutRange::from_cut(&request.cut.vector);
         let label = refresh.label.as_ref().unwrap_or(&current_label);
         if *label == current_label && refresh.assembly.is_none() && !refresh.needs_backfill {
@@ -145,28 +147,31 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
 }
 
 impl Refresh {
-    fn plan_refresh(
+    async fn plan_refresh(
         dimension: Arc<CachedDimension>,
         cache: &DimensionCache,
         caller: &RowCaller,
     ) -> SqlResult<Self> {
         let columns = dimension.list_columns();
-        let Inventory { contents, mut missing, mut obsolete_blocks } =
+        let Inventory { contents, mut missing, spilled, mut obsolete_blocks } =
             Inventory::take_inventory(&dimension, &columns, &caller.executor)?;
         missing.sort_by_cached_key(KeyColumn::estimate_key_count);
-        cache.retain_admitted_blocks(&dimension, &mut missing, columns.len());
+        cache.retain_admitted_blocks(&dimension, &mut missing, columns.len(), true);
         let small_count =
             missing.partition_point(|column| column.estimate_key_count() <= MAX_SMALL_KEY_COUNT);
         let pool = caller.executor.get_memory_pool();
-        let start_assembly =
-            || Assembly::start_assembly(&missing[..small_count], &columns, &contents, pool);
-        let assembly = (small_count > 0).then(start_assembly).transpose()?;
+        let assembly = match &missing[..small_count] {
+            [] => None,
+            small => Some(Assembly::start_assembly(small, &columns, &contents, pool).await?),
+        };
         let assembly = assembly.filter(|assembly| prefers_key_reads(assembly.unknown_keys.len()));
         let needs_backfill = missing.len() > if assembly.is_some() { small_count } else { 0 };
         if needs_backfill {
             // The inputs of a merge supply the block of its result.
             obsolete_blocks.clear();
         }
+        let needs_backfill = needs_backfill
+            || !choose_unspilled_blocks(cache, &dimension, &contents, spilled).is_empty();
         let Contents { label, generation, .. } = contents;
         Ok(Self {
             dimension,
@@ -257,10 +262,12 @@ impl Inventory {
         let contents = dimension.copy_contents();
         let mut missing = list_key_columns(dimension, executor)?;
         let stored_ids: HashSet<_> = missing.iter().map(KeyColumn::get_block_id).collect();
-        let obsolete_blocks =
-            contents.blocks.keys().copied().filter(|id| !stored_ids.contains(id)).collect();
+        let ids = contents.blocks.keys().copied().chain(contents.spilled.list_ids());
+        let obsolete_blocks = ids.filter(|id| !stored_ids.contains(id)).collect();
+        let is_spilled = |column: &&KeyColumn| contents.spilled.has_block(column.get_block_id());
+        let spilled = missing.iter().filter(is_spilled).cloned().collect();
         missing.retain(|column| !contents.has_block(column.get_block_id(), columns));
         dimension.retain_frequencies(&stored_ids);
-        Ok(Self { contents, missing, obsolete_blocks })
+        Ok(Self { contents, missing, spilled, obsolete_blocks })
     }
 }

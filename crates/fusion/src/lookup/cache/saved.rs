@@ -29,7 +29,7 @@ use super::state::{CachedDimension, DimensionCache, KeyColumn, RETENTION_PERIOD,
 use crate::wire::{build_protocol_error, decode_message, encode_message};
 
 /// Raise it whenever a record changes. The file of another version is ignored.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Limits the memory that a damaged length can take.
 const MAX_RECORD_SIZE: u64 = 128 << 20;
 /// A smaller block is built sooner than its segment is identified.
@@ -78,28 +78,19 @@ pub fn save_dimension_cache<Output: Write>(
 ) -> SqlResult<()> {
     let (cache, start_time) = (executor.get_node_state::<DimensionCache>(), Instant::now());
     let storage = executor.get_replication().get_storage();
-    let required_size = 2 * cache.measure_size() as u64;
-    let space = storage.measure_usable_space();
-    if space
-        .is_some_and(|space| space.free_byte_count < required_size + 2 * space.compute_reserve())
-    {
-        return Ok(());
-    }
-    let (mut dimensions, mut blocks) = (Vec::new(), Vec::new());
+    let (mut dimensions, mut sources, mut blocks) = (Vec::new(), Vec::new(), Vec::new());
+    let mut required_size = 0;
     for dimension in cache.list_dimensions() {
         let (contents, columns) = (dimension.copy_contents(), dimension.list_columns());
         let is_current =
             |label: &CutRange| !storage.may_have_erased_rows(dimension.schema.id, &label.floor);
-        let Some(label) = contents.label.filter(is_current) else { continue };
+        let Some(label) = contents.label.clone().filter(is_current) else { continue };
+        let has_block = |source: &KeyColumn| contents.has_block(source.get_block_id(), &[]);
         for key_column in list_key_columns(&dimension, executor).unwrap_or_default() {
-            let id = key_column.get_block_id();
-            let block = contents.blocks.get(&id).cloned();
-            if let Some(mut block) =
-                block.filter(|block| block.keys.get_count() >= MIN_SAVED_KEY_COUNT)
-            {
-                let is_cached = |column: &_| columns.iter().any(|other| Arc::ptr_eq(other, column));
-                block.values.columns.retain(|(column, _)| is_cached(column));
-                blocks.push((dimension.find_frequency(id), dimensions.len(), key_column, block));
+            if has_block(&key_column) && key_column.estimate_key_count() >= MIN_SAVED_KEY_COUNT {
+                let frequency = dimension.find_frequency(key_column.get_block_id());
+                required_size += key_column.estimate_block_size(columns.len()) as u64;
+                blocks.push((frequency, dimensions.len(), key_column));
             }
         }
         dimensions.push(SavedDimension {
@@ -108,16 +99,23 @@ pub fn save_dimension_cache<Output: Write>(
             references: dimension.list_references(),
             label: [label.floor, label.ceiling],
         });
+        sources.push((contents, columns));
     }
-    if blocks.is_empty() {
+    let lacks_space = storage
+        .measure_usable_space()
+        .is_some_and(|space| space.free_byte_count < 2 * (required_size + space.compute_reserve()));
+    if blocks.is_empty() || lacks_space {
         return Ok(());
     }
     blocks.sort_by(|one, other| other.0.unwrap_or(-1.0).total_cmp(&one.0.unwrap_or(-1.0)));
     let mut output = open_output()?;
     write_record(&mut output, &FORMAT_VERSION)?;
     write_record(&mut output, &Header { save_time: SystemTime::now(), dimensions })?;
-    for (frequency, dimension_index, key_column, block) in blocks {
-        if start_time.elapsed() < SAVE_TIMEOUT {
+    for (frequency, dimension_index, key_column) in blocks {
+        let (contents, columns) = &sources[dimension_index];
+        if start_time.elapsed() < SAVE_TIMEOUT
+            && let Some(block) = contents.load_block(&key_column, columns)?
+        {
             let block = SavedBlock::encode_block(&key_column, &block)?;
             write_record(&mut output, &(dimension_index, frequency.is_some(), block))?;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::buffer::ScalarBuffer;
 use rumordb_kernels::{IntegerVector, find_slice, map_values};
-use rumordb_segment::{Column, DictionaryIndex, Fingerprints, Segment, sort_hashes};
+use rumordb_segment::{Column, Dictionary, DictionaryIndex, Fingerprints, Segment, sort_hashes};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
@@ -37,6 +37,8 @@ enum KeyList {
     /// A dictionary whose hashes are still in memory.
     IndexedHashes(ScalarBuffer<u64>, Arc<DictionaryIndex>),
     Index(Arc<DictionaryIndex>),
+    /// The column of a spilled block that a query has loaded. It keeps its segment open.
+    Dictionary(Column),
 }
 
 /// How a row finds its entry.
@@ -71,7 +73,7 @@ impl StoredKeys {
         };
         let hashes = ScalarBuffer::from(hashes);
         let list = match numbering {
-            Numbering::Dictionary if hashes.len() >= MIN_INDEXED_KEY_COUNT => {
+            Numbering::Dictionary if Self::has_large_dictionary(column) => {
                 let index = DictionaryIndex::new(column, Fingerprints::from_hashes(&hashes));
                 KeyList::IndexedHashes(hashes.clone(), index.into())
             }
@@ -89,6 +91,25 @@ impl StoredKeys {
         }
     }
 
+    /// Returns the keys of `column`, which must satisfy [`Self::has_large_dictionary`], without reading.
+    pub fn from_dictionary(column: &Column) -> Self {
+        Self {
+            key_count: column.get_dictionary().map_or(0, Dictionary::get_entry_count),
+            list: KeyList::Dictionary(column.clone()),
+            numbering: Numbering::Dictionary,
+        }
+    }
+
+    /// Returns whether the keys of `column` need no memory.
+    pub fn has_large_dictionary(column: &Column) -> bool {
+        column.get_dictionary().is_some_and(|keys| keys.get_entry_count() >= MIN_INDEXED_KEY_COUNT)
+    }
+
+    /// Returns the result of [`Self::has_large_dictionary`] for the column of these keys.
+    pub fn is_large_dictionary(&self) -> bool {
+        !matches!(self.list, KeyList::Hashes(_))
+    }
+
     /// Returns `None` unless the hashes have been dropped.
     pub fn copy_fingerprints(&self) -> Option<Fingerprints> {
         let KeyList::Index(index) = &self.list else { return None };
@@ -103,7 +124,7 @@ impl StoredKeys {
     pub fn get_hashes(&self) -> Option<&ScalarBuffer<u64>> {
         match &self.list {
             KeyList::Hashes(hashes) | KeyList::IndexedHashes(hashes, _) => Some(hashes),
-            KeyList::Index(_) => None,
+            KeyList::Index(_) | KeyList::Dictionary(_) => None,
         }
     }
 
@@ -116,6 +137,7 @@ impl StoredKeys {
                 return Ok(intersect_hashes(&index.read_hashes()?, hashes));
             }
             KeyList::Index(index) => return index.find_entries(hashes),
+            KeyList::Dictionary(column) => return search_dictionary(column, hashes),
         };
         let (Some(&first), Some(&last)) = (hashes.first(), hashes.last()) else {
             return Ok(Default::default());
@@ -175,6 +197,7 @@ impl StoredKeys {
         let list_size = match &self.list {
             KeyList::Hashes(hashes) => hashes.inner().len(),
             KeyList::IndexedHashes(_, index) | KeyList::Index(index) => index.get_byte_count(),
+            KeyList::Dictionary(_) => 0,
         };
         list_size
             + match &self.numbering {
@@ -184,6 +207,16 @@ impl StoredKeys {
                 }
             }
     }
+}
+
+/// Does what [`StoredKeys::find_entries`] does, for a `column` that has a dictionary.
+fn search_dictionary(column: &Column, hashes: &[u64]) -> SqlResult<(Vec<u32>, Vec<u32>)> {
+    let dictionary = column.get_dictionary().expect("a spilled block has a dictionary");
+    if hashes.len() > dictionary.get_entry_count() / DENSE_SEARCH_DIVISOR {
+        return Ok(intersect_hashes(&dictionary.read_hashes()?, hashes));
+    }
+    let codes = dictionary.find_integer_codes(hashes)?.into_iter();
+    Ok(codes.zip(0..).filter_map(|(code, index)| Some((code?, index))).unzip())
 }
 
 /// Returns at least those of the ascending `hashes` that a visible row of `scan` has in `column`.
@@ -206,9 +239,12 @@ pub(super) fn select_visible_keys(
 /// Returns the distinct `hashes` in ascending order, and the index among those of each of `hashes`.
 pub(crate) fn deduplicate_hashes(hashes: &[u64]) -> (Vec<u64>, Vec<u32>) {
     let (mut sorted, mut entries, mut last_entry) = (sort_hashes(hashes), vec![0; hashes.len()], 0);
+    // Reading it from the list would make each iteration wait for the store of the previous one.
+    let mut previous_hash = sorted.hashes.first().copied().unwrap_or(0);
     for (index, &unsorted_index) in sorted.row_indices.iter().enumerate() {
-        last_entry += usize::from(sorted.hashes[index] != sorted.hashes[last_entry]);
-        sorted.hashes[last_entry] = sorted.hashes[index];
+        let hash = sorted.hashes[index];
+        last_entry += usize::from(hash != previous_hash);
+        (sorted.hashes[last_entry], previous_hash) = (hash, hash);
         entries[unsorted_index as usize] = last_entry as u32;
     }
     sorted.hashes.truncate(last_entry + 1);

@@ -1,5 +1,6 @@
 //! The blocks that a node keeps, their labels, and the limit on their memory.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -9,15 +10,18 @@ use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_segment::{Column, Segment};
-use rumordb_storage::CutRange;
+use rumordb_storage::{CutRange, Storage};
 use rumordb_types::{
     ColumnDefinition, ColumnId, ReclaimableCache, SqlResult, TableId, TableSchema, VersionVector,
 };
 
 use super::block::{Block, CachedColumn, SegmentBlock};
-use super::budget::{BlockUsage, Budget, Frequency, choose_evictions};
+use super::budget::{
+    BlockUsage, Budget, Frequency, choose_evictions, choose_spills, exceeds_block_share,
+};
 use super::protocol::{RowResponse, TableRequest, project_schema};
 use super::segment_keys::StoredKeys;
+use super::spill::{SpillFile, SpilledBlock, SpilledBlocks};
 use crate::resources::get_memory_limit;
 use crate::scan::Encoding;
 
@@ -25,13 +29,15 @@ use crate::scan::Encoding;
 const MEMORY_LIMIT_DIVISOR: usize = 4;
 /// The time after which a column that no query uses is discarded.
 pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
-/// The same while the cache is full.
+/// The same while the cache is full, and the disk has no room for further blocks.
 const FULL_RETENTION_PERIOD: Duration = Duration::from_secs(60);
 /// The time after which stale blocks that nothing has updated are discarded.
 const STALE_RETENTION_PERIOD: Duration = Duration::from_secs(300);
 const MAX_FAILURE_COUNT: usize = 8;
 /// The pause of the backfill doubles after each failed step, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 5;
+/// How long queries that need memory wait for the writing of blocks. Further blocks are dropped.
+const RECLAIM_SPILL_TIMEOUT: Duration = Duration::from_millis(250);
 const ESTIMATED_BYTES_PER_VALUE: usize = 4;
 
 /// The id of a segment of a fact table, and its column of keys.
@@ -50,6 +56,7 @@ pub(super) struct KeyColumn {
 pub(super) struct DimensionCache {
     /// The pool of the node's queries. It is unset if the cache is disabled.
     query_pool: OnceLock<Arc<dyn MemoryPool>>,
+    spill_file: OnceLock<SpillFile>,
     /// The bytes by which [`ReclaimableCache::set_size_limit`] has lowered the capacity.
     reclaimed_size: AtomicUsize,
     dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
@@ -90,7 +97,9 @@ struct DimensionState {
 #[derive(Clone, Default)]
 pub(super) struct Contents {
     pub blocks: HashMap<BlockId, SegmentBlock>,
-    /// Each value of `blocks` is that at some cut of this range. `None` if there has been no block.
+    /// A block can have some columns here, and others in `blocks`.
+    pub spilled: SpilledBlocks,
+    /// Each value of `blocks` and of `spilled` is that at some cut of this range. `None` if there has been no block.
     pub label: Option<CutRange>,
     /// The number of times that all blocks were discarded.
     pub generation: u64,
@@ -119,7 +128,8 @@ impl KeyColumn {
 }
 
 impl DimensionCache {
-    pub fn enable_cache(&self, query_pool: &Arc<dyn MemoryPool>) {
+    pub fn enable_cache(&self, query_pool: &Arc<dyn MemoryPool>, storage: &Arc<Storage>) {
+        self.spill_file.get_or_init(|| SpillFile::new(storage));
         self.query_pool.get_or_init(|| Arc::clone(query_pool));
     }
 
@@ -189,6 +199,7 @@ impl DimensionCache {
         for dimension in self.list_dimensions() {
             capacity = capacity.saturating_sub(dimension.interner_pool.reserved());
             let state = dimension.state.lock();
+            capacity = capacity.saturating_sub(state.contents.spilled.get_byte_count());
             blocks.extend(state.contents.blocks.iter().map(|(id, block)| {
                 let frequency = state.frequencies.get(id).map(|value| value.compute_value(now));
                 let usage = BlockUsage {
@@ -202,27 +213,50 @@ impl DimensionCache {
         (capacity, blocks)
     }
 
-    /// Keeps those of `key_columns` whose blocks of `dimension` the cache admits, in their order.
+    /// Returns whether an evicted block would move to the file.
+    pub fn can_spill(&self) -> bool {
+        self.spill_file.get().is_some_and(SpillFile::can_grow)
+    }
+
+    /// Keeps those of `key_columns` whose blocks of `dimension` the cache admits, in their order. With
+    /// `includes_file`, that can also be to the file.
     pub fn retain_admitted_blocks(
         &self,
         dimension: &CachedDimension,
         key_columns: &mut Vec<KeyColumn>,
         column_count: usize,
+        includes_file: bool,
     ) {
         let mut budget = self.compute_budget();
+        let can_spill = LazyCell::new(|| includes_file && self.can_spill());
         key_columns.retain(|column| {
             let frequency = dimension.find_frequency(column.get_block_id());
             budget.admit_block(column.estimate_block_size(column_count), frequency)
+                || StoredKeys::has_large_dictionary(&column.column) && *can_spill
         });
     }
 
-    /// Drops hashes and then single blocks until the rest fits.
+    /// Drops hashes and then spills single blocks until the rest fits.
     pub fn evict_blocks(&self) {
+        self.evict_blocks_within(Duration::MAX);
+    }
+
+    fn evict_blocks_within(&self, spill_timeout: Duration) {
+        let start_time = Instant::now();
         let (capacity, blocks) = self.describe_blocks();
         let usages = blocks.iter().map(|(.., usage)| *usage).collect_vec();
-        let evictions = choose_evictions(capacity, &usages);
+        let evictions = match exceeds_block_share(capacity, &usages) && self.can_spill() {
+            true => choose_spills(capacity, &usages),
+            false => choose_evictions(capacity, &usages),
+        };
         for (dimension, id, _) in evictions.dropped_blocks.iter().map(|&index| &blocks[index]) {
-            dimension.remove_blocks(&[*id]);
+            let file = self.spill_file.get().filter(|_| start_time.elapsed() < spill_timeout);
+            if let Some((file, block)) = file.zip(dimension.evict_block(*id, file.is_some()))
+                && let Err(error) = file.write_block(&block)
+            {
+                tracing::debug!(%error, "cannot spill cached dimension columns");
+                dimension.remove_spilled_block(*id);
+            }
         }
         for (dimension, id, _) in evictions.dropped_hashes.iter().map(|&index| &blocks[index]) {
             if let Some(block) = dimension.state.lock().contents.blocks.get_mut(id) {
@@ -235,10 +269,14 @@ impl DimensionCache {
     /// if their interned values alone exceed the capacity.
     pub fn evict_dimensions(&self) {
         let capacity = self.get_capacity();
-        let is_full = self.measure_size() > capacity / 8 * 7;
+        let is_full = self.measure_size() > capacity / 8 * 7 && !self.can_spill();
+        let is_disk_short = self.spill_file.get().is_some_and(SpillFile::must_be_dropped);
         let period = if is_full { FULL_RETENTION_PERIOD } else { RETENTION_PERIOD };
         self.dimensions.lock().retain(|_, dimension| {
             let mut state = dimension.state.lock();
+            if is_disk_short {
+                (state.contents.spilled, state.stale_contents) = Default::default();
+            }
             state.columns.retain(|(_, use_time)| use_time.elapsed() < period);
             state.stale_contents.take_if(|(_, time)| time.elapsed() > STALE_RETENTION_PERIOD);
             state.last_use_time.is_none_or(|time| time.elapsed() < period)
@@ -271,6 +309,7 @@ impl ReclaimableCache for DimensionCache {
     fn set_size_limit(&self, size_limit: usize) {
         let capacity = self.query_pool.get().map_or(0, get_memory_limit) / MEMORY_LIMIT_DIVISOR;
         self.reclaimed_size.store(capacity.saturating_sub(size_limit), Relaxed);
+        self.evict_blocks_within(RECLAIM_SPILL_TIMEOUT);
         self.evict_dimensions();
     }
 }
@@ -382,16 +421,35 @@ impl CachedDimension {
     pub fn insert_blocks(&self, blocks: &[(BlockId, SegmentBlock)], cut: &VersionVector) {
         let contents = &mut self.state.lock().contents;
         contents.label.get_or_insert_with(|| CutRange::from_cut(cut)).add_cut(cut);
-        for (id, new) in blocks {
-            let mut new = new.clone();
-            let old = contents.blocks.remove(id);
-            for (column, values) in old.into_iter().flat_map(|old| old.values.columns) {
-                if new.values.find_column(&column).is_none() {
-                    new.values.columns.push((column, values));
-                }
-            }
-            contents.blocks.insert(*id, new);
+        blocks.iter().for_each(|(id, block)| contents.insert_block(*id, block.clone()));
+    }
+
+    /// Moves the spilled block of `source` to memory.
+    pub fn unspill_block(&self, source: &KeyColumn) -> SqlResult<()> {
+        let (id, old) = (source.get_block_id(), self.copy_contents());
+        let block = old.load_block_with_keys(source, &self.list_columns());
+        let block = block.inspect_err(|_| self.remove_spilled_block(id))?;
+        let contents = &mut self.state.lock().contents;
+        if let (Some(block), Some(old_label), Some(label)) = (block, old.label, &mut contents.label)
+            && contents.generation == old.generation
+        {
+            label.add_cut(&old_label.floor);
+            label.add_cut(&old_label.ceiling);
+            contents.spilled.remove_block(id);
+            contents.insert_block(id, block);
         }
+        Ok(())
+    }
+
+    /// Removes a block from memory. With `may_spill`, returns its spilled form if it has one.
+    fn evict_block(&self, id: BlockId, may_spill: bool) -> Option<SpilledBlock> {
+        let contents = &mut self.state.lock().contents;
+        let SegmentBlock { keys, values } = contents.blocks.remove(&id)?;
+        (may_spill && keys.is_large_dictionary()).then(|| contents.spilled.insert_block(id, values))
+    }
+
+    pub fn remove_spilled_block(&self, id: BlockId) {
+        self.state.lock().contents.spilled.remove_block(id);
     }
 
     /// Brings all blocks to `cut`, if `changes` has every difference among the cuts of `range` and
@@ -412,13 +470,17 @@ impl CachedDimension {
                 let entries = entries.unwrap_or_else(|| block.keys.find_entries(&changes.hashes));
                 entries.map(|entries| block.replace_entries(entries, changes)).is_ok()
             });
+            contents.spilled.log_changes(changes);
             *label = CutRange::from_cut(cut);
         }
     }
 
     pub fn remove_blocks(&self, ids: &[BlockId]) {
         let contents = &mut self.state.lock().contents;
-        ids.iter().for_each(|id| drop(contents.blocks.remove(id)));
+        for id in ids {
+            contents.blocks.remove(id);
+            contents.spilled.remove_block(*id);
+        }
     }
 
     /// Records that `response` lacks changes that the blocks of `generation` need. They become stale
@@ -437,9 +499,13 @@ impl CachedDimension {
             }
             let empty = Contents { generation: generation + 1, ..Contents::default() };
             let old = std::mem::replace(&mut state.contents, empty);
-            let stale_size =
-                state.stale_contents.as_ref().map_or(0, |(stale, _)| stale.measure_size());
-            if response.find_table(self.schema.id).is_none() && old.measure_size() > stale_size {
+            let rank_contents = |contents: &Contents| {
+                (contents.spilled.list_ids().count(), contents.measure_size())
+            };
+            let stale_rank = state.stale_contents.as_ref().map(|(stale, _)| rank_contents(stale));
+            if response.find_table(self.schema.id).is_none()
+                && rank_contents(&old) > stale_rank.unwrap_or_default()
+            {
                 state.stale_contents = Some((old, Instant::now()));
             }
             state.last_scan_time = Some(Instant::now());
@@ -450,10 +516,14 @@ impl CachedDimension {
     pub fn take_stale_blocks(&self, only_used: bool) -> Contents {
         let DimensionState { stale_contents, frequencies, .. } = &mut *self.state.lock();
         let Some((stale, _)) = stale_contents else { return Contents::default() };
-        let blocks = stale.blocks.extract_if(|id, _| !only_used || frequencies.contains_key(id));
-        let taken =
-            Contents { blocks: blocks.collect(), label: stale.label.clone(), generation: 0 };
-        stale_contents.take_if(|(stale, _)| stale.blocks.is_empty());
+        let is_taken = |id: &BlockId| !only_used || frequencies.contains_key(id);
+        let taken = Contents {
+            blocks: stale.blocks.extract_if(|id, _| is_taken(id)).collect(),
+            spilled: stale.spilled.extract_blocks(is_taken),
+            label: stale.label.clone(),
+            generation: 0,
+        };
+        stale_contents.take_if(|(stale, _)| stale.is_empty());
         taken
     }
 
@@ -469,15 +539,70 @@ impl Contents {
         let sizes = self.blocks.values().map(|SegmentBlock { keys, values }| {
             keys.get_byte_count() + keys.measure_droppable_hashes() + values.get_byte_count()
         });
-        sizes.sum()
+        sizes.sum::<usize>() + self.spilled.get_byte_count()
     }
 
     pub fn has_any_block(&self, columns: &[Arc<CachedColumn>]) -> bool {
         self.blocks.values().any(|stored| stored.values.has_columns(columns))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.spilled.list_ids().next().is_none()
+    }
+
+    /// Returns whether each of `columns` is in memory or in the file.
     pub fn has_block(&self, id: BlockId, columns: &[Arc<CachedColumn>]) -> bool {
-        self.blocks.get(&id).is_some_and(|stored| stored.values.has_columns(columns))
+        let block = self.blocks.get(&id);
+        let has_column = |column| {
+            block.is_some_and(|block| block.values.find_column(column).is_some())
+                || self.spilled.has_column(id, column)
+        };
+        (block.is_some() || self.spilled.has_block(id)) && columns.iter().all(has_column)
+    }
+
+    /// Returns the block of `source` with those of `columns` that it has, in any order.
+    pub fn load_block(
+        &self,
+        source: &KeyColumn,
+        columns: &[Arc<CachedColumn>],
+    ) -> SqlResult<Option<SegmentBlock>> {
+        let Some(mut block) = self.blocks.get(&source.get_block_id()).cloned() else {
+            return self.spilled.load_block(source, columns);
+        };
+        block.values.columns.retain(|(column, _)| column.is_in(columns));
+        let mut columns = columns.to_vec();
+        columns.retain(|column| block.values.find_column(column).is_none());
+        if !columns.is_empty()
+            && let Some(spilled) = self.spilled.load_block(source, &columns)?
+        {
+            block.values.columns.extend(spilled.values.columns);
+        }
+        Ok(Some(block))
+    }
+
+    /// Like [`Self::load_block`], with the keys that a block in memory needs.
+    pub fn load_block_with_keys(
+        &self,
+        source: &KeyColumn,
+        columns: &[Arc<CachedColumn>],
+    ) -> SqlResult<Option<SegmentBlock>> {
+        let Some(mut block) = self.load_block(source, columns)? else { return Ok(None) };
+        if !self.blocks.contains_key(&source.get_block_id()) {
+            block.keys = StoredKeys::read_keys(&source.segment, &source.column)?.0.into();
+        }
+        Ok(Some(block))
+    }
+
+    /// An existing block keeps its other columns.
+    fn insert_block(&mut self, id: BlockId, mut new: SegmentBlock) {
+        let old = self.blocks.remove(&id);
+        for (column, values) in old.into_iter().flat_map(|old| old.values.columns) {
+            if new.values.find_column(&column).is_none() {
+                new.values.columns.push((column, values));
+            }
+        }
+        self.spilled.remove_columns(id, &new.values);
+        self.blocks.insert(id, new);
     }
 }
 
