@@ -20,10 +20,13 @@ impl Storage {
     /// and those fit their share of memory. A small segment has no file, and stays in memory.
     pub fn list_excess_generations(&self) -> Vec<TableId> {
         let (mut space, state) = (self.files.measure_space(), self.state.load());
-        let (mut sizes, mut purged_size) = (BTreeMap::<_, (u64, u64)>::new(), 0);
+        let (mut sizes, mut kept_size) = (BTreeMap::<_, (u64, u64)>::new(), 0);
         for (_, table) in state.list_tables() {
             let id = table.schema.id;
             let byte_counts = table.segments.iter().map(|segment| segment.get_byte_count());
+            if !state.has_purged_rows(table) {
+                kept_size += byte_counts.clone().sum::<u64>();
+            }
             if let Some(retired) = state.catalog.find_retired_generation(id) {
                 let (disk, memory) = sizes.entry((retired.cut.timestamp, id)).or_default();
                 for byte_count in byte_counts {
@@ -31,12 +34,13 @@ impl Storage {
                     *disk += byte_count;
                     *memory += SEGMENT_MEMORY_BYTE_COUNT + u64::from(is_embedded) * byte_count;
                 }
-            } else if state.has_purged_rows(table) {
-                purged_size += byte_counts.sum::<u64>();
             }
         }
-        space.iter_mut().for_each(|space| space.free_byte_count += purged_size);
         let mut disk_size: u64 = sizes.values().map(|(disk, _)| disk).sum();
+        if let Some(space) = space.as_mut().filter(|space| !is_space_ample(**space, disk_size)) {
+            // The logs, the inputs of merges and the purged rows are about to be removed.
+            space.free_byte_count += self.files.measure_files().saturating_sub(kept_size);
+        }
         let mut memory_size: u64 = sizes.values().map(|(_, memory)| memory).sum();
         let mut ids = Vec::new();
         for ((_, id), (disk, memory)) in sizes {

@@ -139,6 +139,12 @@ impl FileStore {
         Ok(files)
     }
 
+    /// Returns the total length of the logs and the segment files. It omits those that it cannot open.
+    pub fn measure_files(&self) -> u64 {
+        let measure_file = |id: FileId| self.file_system.open_file(&id.build_path())?.get_length();
+        self.list_files().unwrap_or_default().into_iter().flat_map(measure_file).sum()
+    }
+
     /// Returns a number that exceeds all that were returned or reserved.
     pub fn allocate_number(&self) -> u64 {
         self.next_number.fetch_add(1, Ordering::Relaxed)
