@@ -21,8 +21,8 @@ use super::state::{CachedDimension, Contents, DimensionCache, KeyColumn, extract
 /// A step builds blocks until it has this many keys, or this part of all missing ones as a divisor.
 const KEYS_PER_STEP: usize = 500_000;
 const STEP_SHARE_DIVISOR: usize = 8;
-/// A key needs about half of this many bytes during its step, which the capacity of the cache limits.
-const CAPACITY_PER_STEP_KEY: usize = 64;
+/// The bytes of the cache's capacity for each key of a step, which itself needs about 32.
+const CAPACITY_PER_STEP_KEY: usize = 128;
 /// The size of a 64-bit value, divided by the estimate of a value.
 const WIDEST_VALUE_FACTOR: usize = 2;
 /// A step also builds all blocks of up to this many keys.

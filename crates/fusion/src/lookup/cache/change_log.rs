@@ -11,6 +11,7 @@ use rumordb_kernels::{
 use super::block::{Block, CachedColumn, EntryValues, intersect_hashes};
 
 /// The latest row of each changed key. A *version* counts the times that the blocks were advanced.
+#[derive(Clone)]
 pub(super) struct ChangeLog {
     /// A column is NULL in the rows of the versions that lacked it.
     pub rows: Block,

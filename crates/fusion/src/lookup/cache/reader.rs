@@ -1,6 +1,7 @@
 //! Gives the segments of a task their lookup tables from the node's blocks, at the query's cut.
 
 use std::cell::LazyCell;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
 use rumordb_storage::{CutRange, TableSnapshot};
 use rumordb_types::{ColumnId, Distribution, SqlResult};
+use tokio::sync::OwnedMutexGuard;
 
 use super::assembly::Assembly;
 use super::block::{Block, CachedColumn, SegmentBlock};
@@ -35,7 +37,7 @@ const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
 /// A selective scan reads up to this many keys from their owners, instead of from blocks, unless
 /// such scans are frequent.
 const MAX_READ_KEY_COUNT: usize = 64;
-/// How long a query waits for the build of another, which admission control may have paused.
+/// How long a query waits while no build of another ends. Admission control may have paused that.
 const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A query whose cut is this much older than the stable frontier leaves the cache as it is.
 const MAX_CUT_AGE_MICROSECONDS: u64 = 10_000_000;
@@ -205,10 +207,9 @@ impl CacheReader {
         }
         drop(plans);
         let arrival_time = Instant::now();
-        let lock = Arc::clone(&self.cache.build_failure_time).lock_owned();
-        let wait_timeout = self.caller.read_plan.deadline.limit_timeout(BUILD_WAIT_TIMEOUT);
-        let mut failure_time =
-            tokio::time::timeout(wait_timeout, lock).await.map_err(build_unavailable_error)?;
+        let Some(mut failure_time) = self.wait_for_build_lock(segment_group).await? else {
+            return self.execute_plans(self.plan_lookups(segment_group)?).await;
+        };
         if *failure_time > Some(arrival_time) {
             return Err(build_unavailable_error("the fetch of another query has failed"));
         } else if !self.needs_large_build(segment_group)? {
@@ -224,7 +225,9 @@ impl CacheReader {
                 }
             }
             let result = reader.execute_plans(reader.plan_lookups(&segment_group)?).await;
-            result.inspect_err(|_| *failure_time = Some(Instant::now()))
+            result
+                .inspect(|_| reader.cache.build_end.notify_waiters())
+                .inspect_err(|_| *failure_time = Some(Instant::now()))
         };
         let (executor, query) = (Arc::clone(&self.caller.executor), self.caller.query);
         let node = executor.get_network().get_node_id();
@@ -232,6 +235,26 @@ impl CacheReader {
         let (is_complete, cpu_time) = build.await.map_err(build_unavailable_error)??;
         self.environment.add_call_metrics(node, 0, 0, cpu_time);
         Ok(is_complete)
+    }
+
+    /// Returns `None` as soon as other builds have supplied the blocks of `segment_group`.
+    async fn wait_for_build_lock(
+        &self,
+        segment_group: &[Arc<SegmentScan>],
+    ) -> SqlResult<Option<OwnedMutexGuard<Option<Instant>>>> {
+        let mut lock = pin!(Arc::clone(&self.cache.build_failure_time).lock_owned());
+        loop {
+            let wait_timeout = self.caller.read_plan.deadline.limit_timeout(BUILD_WAIT_TIMEOUT);
+            let build_end = tokio::time::timeout(wait_timeout, self.cache.build_end.notified());
+            tokio::select! {
+                biased;
+                guard = &mut lock => return Ok(Some(guard)),
+                result = build_end => result.map_err(build_unavailable_error)?,
+            }
+            if !self.needs_large_build(segment_group)? {
+                return Ok(None);
+            }
+        }
     }
 
     fn plan_lookups<'a>(

@@ -219,11 +219,15 @@ impl Refresh {
             && let Ok(lock) = Arc::clone(&dimension.backfill_lock).try_lock_owned()
         {
             round.1.executor.get_background_runtime().clone().spawn(async move {
+                let interned_size = dimension.measure_interned_values();
                 let result = run_backfill_step(&dimension, &columns, &round.0, &round.1).await;
                 if let Err(error) = &result {
                     tracing::debug!(%error, "cannot fetch cached dimension columns");
                     // Only a query resumes the caching, and the values of the failed fetch are freed.
-                    if error.state == SqlState::OUT_OF_MEMORY {
+                    // Without such values the blocks stay, since queries would need more memory for new ones.
+                    if error.state == SqlState::OUT_OF_MEMORY
+                        && dimension.measure_interned_values() > interned_size
+                    {
                         round
                             .1
                             .executor

@@ -3,7 +3,7 @@
 //! An evicted block moves to a file, without its keys, which the dictionary of its segment has too. It
 //! keeps the label of the others: their changes enter a log (`change_log`), and each load applies those
 //! that follow the write. So a spilled block costs a read, where a dropped one would cost the lookup of
-//! all its keys. The backfill loads a block for good if queries need it often, or if the log has grown.
+//! all its keys. The backfill moves a block back to memory if queries need it often, or if the log has grown.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -136,11 +136,19 @@ impl SpilledBlocks {
         }
     }
 
+    /// Removes the columns that fail `is_kept` from all blocks and from the log.
+    pub fn retain_columns(&mut self, is_kept: impl Fn(&Arc<CachedColumn>) -> bool) {
+        for block in self.blocks.values_mut() {
+            block.columns.retain(|(column, _)| is_kept(column));
+        }
+        if let Some(log) = &mut self.log {
+            Arc::make_mut(log).rows.values.columns.retain(|(column, _)| is_kept(column));
+        }
+    }
+
     /// Defers [`SegmentBlock::apply_changes`] for all blocks.
     pub fn log_changes(&mut self, changes: &Block) {
-        for block in self.blocks.values_mut() {
-            block.columns.retain(|(column, _)| changes.values.find_column(column).is_some());
-        }
+        self.retain_columns(|column| changes.values.find_column(column).is_some());
         let oldest_version = self.blocks.values().map(SpilledBlock::find_oldest_version).min();
         let Some(oldest_version) = oldest_version else { return self.log = None };
         if changes.hashes.is_empty() {

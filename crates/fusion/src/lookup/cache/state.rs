@@ -62,6 +62,8 @@ pub(super) struct DimensionCache {
     dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
     /// When a query last failed to build large blocks. It is locked during such a build.
     pub build_failure_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// Notified after each successful build of a query.
+    pub build_end: tokio::sync::Notify,
 }
 
 pub(super) struct CachedDimension {
@@ -358,9 +360,16 @@ impl CachedDimension {
         let DimensionState { columns, contents, stale_contents, .. } = &mut *self.state.lock();
         columns.retain(|(column, _)| !column.precedes_erasures(erasures));
         let stale_contents = stale_contents.iter_mut().map(|(stale, _)| stale);
-        for block in stale_contents.chain([contents]).flat_map(|one| one.blocks.values_mut()) {
-            block.values.columns.retain(|(column, _)| !column.precedes_erasures(erasures));
+        for Contents { blocks, spilled, .. } in stale_contents.chain([contents]) {
+            for block in blocks.values_mut() {
+                block.values.columns.retain(|(column, _)| !column.precedes_erasures(erasures));
+            }
+            spilled.retain_columns(|column| !column.precedes_erasures(erasures));
         }
+    }
+
+    pub fn measure_interned_values(&self) -> usize {
+        self.interner_pool.reserved()
     }
 
     pub fn list_columns(&self) -> Vec<Arc<CachedColumn>> {
