@@ -3,7 +3,7 @@
 The node stores one replica of 1.7e8 narrow sales. One node cannot own the fleet's 4e7 items, so it has
 3.2 million, and 30% of the sales are spread evenly. A segment then has the fleet's million distinct items.
 `scans` runs the main query beside price updates. `growth` compares the node with one that has only the
-last tenth of the sales. Exits with status 1 if an answer differs from DuckDB's. Needs Linux, and 9 GB on a disk.
+last tenth of the sales. Exits with status 1 if an answer differs from DuckDB's. Needs Linux, and 8 GB on a disk.
 """
 
 import argparse

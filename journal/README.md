@@ -109,6 +109,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Partial aggregates for each segment](design/partial-aggregates.md)
 - [Slopes in the build, and corrections without a lock](design/slopes-in-the-build.md)
 - [Caches for two years of sales](design/large-tables.md)
+- [Dimension blocks beyond the memory](design/spilled-blocks.md)
 
 ### Tools and operation
 
