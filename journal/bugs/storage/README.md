@@ -30,6 +30,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [The policy of one of two equal creations expired the rows of the other](policy-of-a-concurrent-create-table.md)
 - [A node that missed an erasure fails queries while it catches up](query-refused-after-missed-erasure.md)
 - [One irreparable segment stopped the repair of all others](repair-stops-at-one-segment.md)
+- [The recycle bin lost a table while logs awaited their removal](recycle-bin-purged-for-transient-files.md)
 - [Replicas that were damaged in different pages stayed unreadable](replicas-damaged-in-different-pages.md)
 - [A node with a hung disk could not scan a replicated table](replicated-table-on-a-hung-disk.md)
 - [Replication filled a disk, which then no statement could free](replication-fills-disk.md)

@@ -223,9 +223,17 @@ def test_empty_disk_receives_the_recycled_rows_and_their_conflicts(start_cluster
 
 
 @pytest.mark.load_sensitive
-def test_short_disk_space_purges_the_oldest_tables(start_cluster_with_small_disks):
-    """The disk has 64 MiB, and its reserve is 8 MiB. It does not become full."""
-    connection = start_cluster_with_small_disks(1, [0]).connect()
+@pytest.mark.parametrize("other_file_mib", [0, 8])
+def test_short_disk_space_purges_the_oldest_tables(start_cluster_with_small_disks, other_file_mib):
+    """The disk has 64 MiB, and its reserve is 8 MiB. It does not become full.
+
+    With the other file, the space is ample for `items` only once the logs of `blobs` are removed.
+    """
+    cluster = start_cluster_with_small_disks(1, [0])
+    connection = cluster.connect()
+    (Path(cluster.nodes[0]["data_directory"]) / "other_file").write_bytes(
+        bytes(other_file_mib << 20)
+    )
     for index in range(12):
         connection.execute("INSERT INTO blobs VALUES (%s, %b)", [index, os.urandom(1 << 20)])
     connection.execute(SETUP)
