@@ -57,6 +57,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Session tokens on pooled connections](design/pooled-connections.md)
 - [Store nodes, their receipts and the change stream](design/stores.md)
 - [1,400 stores at six gateways](design/store-fleet.md)
+- [Updates and deletions at a store](design/store-edits.md)
 
 ### Catalog
 

@@ -49,7 +49,7 @@ A high-water mark is wrong on its own. If batch 1 becomes void with its gateway'
 The unit test of `receipts.rs` covers that rule. The system tests destroy a gateway's disk, but do not construct a surviving later batch.
 
 If a receipt is not visible at the next gateway, the batch commits twice. For inserts that is harmless, except beside a deletion of the row. For an increment it
-would not be, so a store refuses updates until replay can skip an operation by its store, boot and sequence. Entries already have that identity.
+would not be, so replay [skips an operation](store-edits.md) by its store, boot and sequence.
 
 ## Failover to a gateway that lacks replicated entries
 
@@ -98,4 +98,4 @@ A reload dropped the earlier tables, but erased values stayed in the active file
 
 ## What is not built
 
-Updates and deletions at a store, subqueries in filters, a notice that names lagging stores, the reclamation of old receipts, and a limit on the rate of backlogs.
+Subqueries in filters, a notice that names lagging stores, and a limit on the rate of backlogs.

@@ -108,7 +108,8 @@ fn replace_column(
             Operation::Update { .. }
             | Operation::Delete { .. }
             | Operation::ChangeKey { .. }
-            | Operation::Skip { .. } => {}
+            | Operation::Skip { .. }
+            | Operation::Stamp { .. } => {}
         }
         if let Operation::Upsert { assignments, .. }
         | Operation::UpsertVersion1 { assignments, .. }

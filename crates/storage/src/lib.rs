@@ -55,6 +55,7 @@ mod resolution;
 mod row_difference;
 mod segment_delta;
 mod snapshot;
+mod stamps;
 mod state;
 mod statistics;
 mod storage;

@@ -5,8 +5,8 @@
 //! without having seen all of those, and any operation that cannot apply, is a conflict.
 
 use rumordb_types::{
-    Assignment, ColumnId, CommitId, ConflictRule, HybridTimestamp, MetadataField, MetadataTag,
-    OriginId, TableSchema, UpsertBranch, Value,
+    Assignment, ColumnId, CommitId, ConflictRule, ExclusiveTable, HybridTimestamp, MetadataField,
+    MetadataTag, OriginId, TableSchema, UpsertBranch, Value,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use crate::expiry::{Expiry, KeyExpiries};
 use crate::operation::{Action, CommitHeader, Key, Provenance, Row};
 use crate::replica::Table;
+use crate::stamps::KeyStamps;
 
 pub use rumordb_types::conflict::ConflictKind;
 
@@ -73,6 +74,9 @@ pub(crate) struct KeyState {
     /// The last of those that was a change of the primary key, with the new key. While there is a row:
     /// the change that has inserted it, with the old key.
     key_change: Option<(CommitId, Key)>,
+    /// Present once the key has had a stamp. A stored summary has it after its other parts.
+    #[serde(skip)]
+    pub stamps: Option<Box<KeyStamps>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +87,18 @@ pub(crate) enum RowChange {
 }
 
 impl KeyState {
+    /// Returns whether the next operation has no effect on the row and its conflicts, because it is a stamp
+    /// or a second copy of a store's write. Only the others must be passed to [`Self::apply_operation`].
+    pub fn skip_operation(&mut self, Provenance { commit, action, .. }: &Provenance) -> bool {
+        let Action::Stamp(stamp) = action else {
+            return self.stamps.as_ref().is_some_and(|stamps| stamps.is_repeated(commit.id));
+        };
+        let deleters = self.deleters.iter().map(|(deleter, _)| deleter);
+        let named_commits = Vec::from_iter(self.list_writers().chain(deleters).copied());
+        self.stamps.get_or_insert_default().add_stamp(commit.id, stamp, &named_commits);
+        true
+    }
+
     /// Applies the next operation, whose stored row is `row`.
     pub fn apply_operation(
         &mut self,
@@ -97,7 +113,14 @@ impl KeyState {
                 let lost_values = list_assigned_values(schema, assignments);
                 Some(ReplayConflict::new(ConflictKind::MissingRow, vec![], lost_values, vec![]))
             }
-            (Action::Skip(_), _) | (Action::InsertIfExpired, Some(_)) => None,
+            (Action::Update(_) | Action::Upsert(..), Some(current))
+                if let Some(stamps) = &self.stamps
+                    && stamps.is_foreign_row(commit.id, schema, current) =>
+            {
+                let kind = ConflictKind::MissingRow;
+                Some(ReplayConflict::from_ignored_operation(kind, schema, action, row))
+            }
+            (Action::Skip(_) | Action::Stamp(_), _) | (Action::InsertIfExpired, Some(_)) => None,
             (Action::InsertIfExpired, None) if self.has_deletion_after_copy(commit) => None,
             // The expired row may have had writes that the copy lacks, and those are erased.
             (Action::InsertIfExpired, None) => {
@@ -219,7 +242,7 @@ impl KeyState {
 
     /// Returns whether `commit` has not seen one of the deletions since there last was a row.
     pub fn has_unseen_deletion(&self, commit: &CommitHeader) -> bool {
-        self.deleters.iter().any(|&(deleter, _)| !commit.has_seen(deleter))
+        self.deleters.iter().any(|&(deleter, _)| !has_seen(commit, &self.stamps, deleter))
     }
 
     /// Returns whether the read of the rows that `commit` copies has not seen one of those deletions.
@@ -314,6 +337,13 @@ impl KeyState {
         row: &Row,
     ) -> Option<ReplayConflict> {
         let is_concurrent = |&(id, timestamp): &(CommitId, HybridTimestamp)| match action {
+            _ if self
+                .stamps
+                .as_ref()
+                .is_some_and(|stamps| stamps.follows_at_store(commit.id, id)) =>
+            {
+                false
+            }
             _ if follows_earlier_read(id, commit, (schema, row), None) => {
                 let deletion = (id.origin.get_node(), timestamp);
                 !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
@@ -353,7 +383,8 @@ impl KeyState {
         let conflict = match self.row.take() {
             Some(row) => {
                 self.key_change = None;
-                let mut losers = list_unseen(commit, self.list_writers());
+                let mut losers = Vec::from_iter(self.list_writers().copied());
+                losers.retain(|&writer| !has_seen(commit, &self.stamps, writer));
                 for column in schema.columns.iter().map(|column| column.id) {
                     losers.extend(self.get_writers(column).iter().filter(|&&writer| {
                         follows_earlier_read(writer, commit, (schema, &row), Some(column))
@@ -422,9 +453,10 @@ impl KeyState {
                 if let Some(replaced) = rule.find_replaced_increment(key, assignment.column) {
                     writers.retain(|&writer| writer != replaced);
                 }
+                self.stamps.iter().for_each(|stamps| stamps.merge_writers(commit.id, writers));
             } else {
                 writers.retain(|&writer| {
-                    !commit.has_seen(writer)
+                    !has_seen(commit, &self.stamps, writer)
                         || follows_earlier_read(
                             writer,
                             commit,
@@ -446,7 +478,10 @@ impl KeyState {
                 (row[index], self.row_change) = (value, Some(RowChange::Modified));
             }
         }
-        (!losers.is_empty())
+        let is_exclusive = || {
+            commit.dependencies.rule.get_field().is_some_and(|ExclusiveTable(id)| id == schema.id)
+        };
+        (!losers.is_empty() && !is_exclusive())
             .then(|| ReplayConflict::new(ConflictKind::ConcurrentUpdate, losers, lost, winning))
     }
 }
@@ -528,11 +563,10 @@ fn follows_earlier_read(
         && commit.dependencies.rule.has_read_before((schema.id, key), column, writer)
 }
 
-fn list_unseen<'a>(
-    commit: &CommitHeader,
-    writers: impl IntoIterator<Item = &'a CommitId>,
-) -> Vec<CommitId> {
-    writers.into_iter().copied().filter(|&writer| !commit.has_seen(writer)).collect()
+/// Returns whether the next operation of `commit`, on a key with `stamps`, has seen `other`.
+fn has_seen(commit: &CommitHeader, stamps: &Option<Box<KeyStamps>>, other: CommitId) -> bool {
+    commit.has_seen(other)
+        || stamps.as_ref().is_some_and(|stamps| stamps.has_seen_at_store(commit.id, other))
 }
 
 pub(crate) fn list_values(row: &Row) -> ColumnValues {

@@ -1,4 +1,4 @@
-//! A store node: a client of the cluster that takes inserts and answers queries while it is offline.
+//! A store node: a client of the cluster that takes writes and answers queries while it is offline.
 //!
 //! A till's commit is one entry of the `outbox`, and is acknowledged after its fsync. The `uplink`
 //! forwards the entries in order to a *gateway*, which is any node of the cluster. It also pulls the

@@ -13,6 +13,8 @@ use rumordb_types::{ColumnId, SqlError, SqlResult, SqlState, TableId, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::transaction::WriteKind;
+
 const PROTOCOL_VERSION: u8 = 1;
 /// Holds a batch that ends with the largest transaction.
 const MAX_REQUEST_BYTES: usize = crate::transaction::MAX_TRANSACTION_BYTES + (2 << 20);
@@ -70,15 +72,19 @@ pub struct Batch {
 /// The response to a [`Batch`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Receipt {
-    /// The cluster has applied or rejected the entries of the batch's boot up to this sequence.
+    /// The cluster has applied or rejected the entries of the batch's boot up to this sequence. A
+    /// batch that needs many commits can end before its last entry.
     pub applied_sequence: u64,
     /// The batches of this connection cannot become void up to this `end_sequence`.
     pub replicated_sequence: u64,
     /// A cut that holds the entries up to `replicated_sequence`, if that has advanced.
     pub replicated_cut: Option<String>,
-    /// The published tables on which the store has `INSERT`.
-    pub writable_tables: BTreeSet<String>,
+    /// What the privileges of the store allow.
+    pub writable_tables: WritableTables,
 }
+
+/// The names of published tables, each with a kind of write that the store may forward to it.
+pub type WritableTables = BTreeSet<(String, WriteKind)>;
 
 /// What a local copy holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -100,6 +106,8 @@ pub struct FeedPosition {
     pub cut: String,
     /// The last sequence in the cut of each requested boot that has one.
     pub sequences: BTreeMap<BootId, u64>,
+    /// Whether the cut of the [`ChangeRequest`] is replicated, so that it does not depend on this gateway.
+    pub is_start_replicated: bool,
 }
 
 /// A difference between two cuts of a table. An updated row is both removed and added.
@@ -136,6 +144,20 @@ pub struct PublishedTable {
 /// Returns a hash that changes with any definition or filter of `tables`.
 pub fn hash_tables(tables: &[PublishedTable]) -> u64 {
     hash_bytes(&encode_value(&tables))
+}
+
+impl PublishedTable {
+    /// Fails with SQLSTATE 0A000 if the table has a generated key, which changes whenever its rows are copied.
+    pub fn check_is_editable(&self) -> SqlResult<()> {
+        if self.columns.iter().all(|(_, column)| !column.is_hidden) {
+            return Ok(());
+        }
+        let feature = format!(
+            "at a store, an UPDATE or a DELETE of table \"{}\" without a primary key",
+            self.name
+        );
+        Err(SqlError::unsupported(feature).with_hint("Add a primary key in the cluster."))
+    }
 }
 
 impl RowChange {

@@ -1,6 +1,5 @@
 //! What the sessions of a store node and its uplink share.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +11,11 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
 use crate::local_copy::{LocalCopy, TableRegistry};
-use crate::message::PublishedTable;
-use crate::transaction::Transaction;
+use crate::message::{PublishedTable, WritableTables};
+use crate::transaction::{ReadPosition, Transaction};
 use crate::{Outbox, run_blocking};
 
-/// How long a commit without the privilege `INSERT` waits for receipts that may bring a new grant.
+/// How long a commit without a privilege waits for receipts that may bring a new grant.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A running store node.
@@ -36,8 +35,8 @@ struct LinkState {
     replicated_sequence: u64,
     /// A cut of the cluster that holds the entries up to `replicated_sequence`.
     replicated_cut: Option<String>,
-    /// The last receipt's tables with `INSERT`. Before the first one, the cluster alone checks privileges.
-    writable_tables: Option<BTreeSet<String>>,
+    /// The last receipt's privileges. Before the first one, the cluster alone checks privileges.
+    writable_tables: Option<WritableTables>,
     forward_error: Option<String>,
     feed_error: Option<String>,
     copy_update_time: Option<DateTime<Utc>>,
@@ -100,8 +99,8 @@ impl Store {
         self.outbox.append_entry(entry).await
     }
 
-    /// Returns a cut of the local copy that holds all acknowledged transactions.
-    pub async fn choose_read_cut(&self) -> SqlResult<Cut> {
+    /// Returns a cut of the local copy that holds all acknowledged transactions, and what that means to the cluster.
+    pub async fn choose_read_cut(&self) -> SqlResult<(Cut, ReadPosition)> {
         // A cancelled statement must not interrupt a change of the copy.
         let mut copy = self.local_copy.clone().lock_owned().await;
         let task = tokio::spawn(async move { copy.choose_read_cut().await });
@@ -141,7 +140,7 @@ impl Store {
         address: &str,
         replicated_sequence: u64,
         replicated_cut: Option<String>,
-        writable_tables: BTreeSet<String>,
+        writable_tables: WritableTables,
     ) {
         self.link.send_modify(|link| {
             if link.gateway.replace(address.into()).is_none() {
@@ -209,16 +208,21 @@ impl Store {
     /// Refuses what the cluster is known to reject. The gateway does not rely on this check.
     async fn check_privileges(&self, transaction: &Transaction) -> SqlResult<()> {
         let find_denied_table = |link: &LinkState| {
-            let mut names = transaction.inserts.iter().map(|insert| &insert.target.table_name);
-            names.find(|name| link.writable_tables.as_ref().is_some_and(|all| !all.contains(*name)))
+            let writes = transaction.writes.iter();
+            let mut writes = writes.map(|write| (write.target.table_name.clone(), write.kind));
+            writes
+                .find(|write| link.writable_tables.as_ref().is_some_and(|all| !all.contains(write)))
         };
         let mut link = self.link.subscribe();
         let grant =
             link.wait_for(|link| link.gateway.is_none() || find_denied_table(link).is_none());
         drop(timeout(GRANT_TIMEOUT, grant).await);
-        let Some(name) = find_denied_table(&link.borrow()) else { return Ok(()) };
-        let message =
-            format!("permission denied for table {name}: role \"store_{}\" lacks INSERT", self.id);
+        let Some((name, kind)) = find_denied_table(&link.borrow()) else { return Ok(()) };
+        let message = format!(
+            "permission denied for table {name}: role \"store_{}\" lacks {}",
+            self.id,
+            kind.describe_privileges()
+        );
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
             .with_hint("Grant it in the cluster."))
     }

@@ -70,12 +70,16 @@ impl Store {
             let (start_time, outbox) = (tokio::time::Instant::now(), self.outbox.clone());
             let mut batch = run_blocking(move || outbox.read_batch(sent_sequence, applied)).await?;
             batch.predecessor_cut = predecessor_cut.take();
-            let (boot_id, end_sequence, is_last) =
+            let (boot_id, mut end_sequence, mut is_last) =
                 (batch.boot_id, batch.end_sequence, batch.is_last);
+            let last_sequence = batch.entries.last().map_or(0, |(sequence, _)| *sequence);
             let response = connection.exchange_messages(Request::Forward(batch), FORWARD_TIMEOUT);
             let Response::Receipt(receipt) = response.await? else {
                 return Err(build_message_error("expected a receipt"));
             };
+            if receipt.applied_sequence < last_sequence {
+                (end_sequence, is_last) = (receipt.applied_sequence, false);
+            }
             let previous_sequence = self.get_replicated_sequence();
             let replicated_sequence = receipt.replicated_sequence.min(end_sequence);
             if replicated_sequence > previous_sequence || previous_sequence == end_sequence {

@@ -59,7 +59,8 @@ pub fn apply_operation(
             Operation::InsertNew { .. }
             | Operation::InsertIfAbsent { .. }
             | Operation::InsertIfExpired { .. }
-            | Operation::Skip { .. },
+            | Operation::Skip { .. }
+            | Operation::Stamp { .. },
             old_row,
         ) => Ok(old_row),
         (Operation::Delete { .. } | Operation::ChangeKey { .. }, _)

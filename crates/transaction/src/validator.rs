@@ -282,7 +282,8 @@ impl CommitValidator {
                 Operation::Delete { .. }
                 | Operation::ChangeKey { .. }
                 | Operation::InsertIfExpired { .. }
-                | Operation::Skip { .. } => false,
+                | Operation::Skip { .. }
+                | Operation::Stamp { .. } => false,
             })
         })
     }

@@ -317,6 +317,7 @@ pub fn measure_operations(operations: &[Operation]) -> usize {
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::InsertIfExpired { row }
+        | Operation::Stamp { key: row, .. }
         | Operation::Delete { key: row } => measure_values(row),
         Operation::ChangeKey { key, new_key } => measure_values(key) + measure_values(new_key),
         Operation::InsertMoved { row, old_key } => measure_values(row) + measure_values(old_key),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::hash::hash_key;
 use crate::{
     ColumnId, CommitId, ConflictRule, Distribution, HashRange, HybridTimestamp, Layout, NodeId,
-    OriginId, PartitionId, TableSchema, Value, VersionVector,
+    OriginId, PartitionId, Stamp, TableSchema, Value, VersionVector,
 };
 
 /// One transaction, or the part of one that belongs to a partition.
@@ -106,6 +106,8 @@ pub enum Operation {
     /// The row of a [`Self::ChangeKey`] with its new key. It is an insert that also conflicts with an
     /// equal row, unless a concurrent commit has moved that from `old_key` too.
     InsertMoved { row: Vec<Value>, old_key: Vec<Value> },
+    /// Precedes the operations of a store's transaction on the key, so that they apply once.
+    Stamp { key: Vec<Value>, stamp: Arc<Stamp> },
 }
 
 /// What the statement of an [`Operation::Upsert`] has done at its cut. This decides which of its
@@ -314,7 +316,8 @@ impl Operation {
             Self::Update { key, .. }
             | Self::Delete { key }
             | Self::ChangeKey { key, .. }
-            | Self::Skip { key, .. } => {
+            | Self::Skip { key, .. }
+            | Self::Stamp { key, .. } => {
                 let position = schema.primary_key.iter().position(|&index| index == column);
                 position.and_then(|position| key.get(position))
             }

@@ -22,6 +22,7 @@ mod row_copies;
 pub mod schema;
 pub mod seals;
 pub mod shared_bytes;
+mod stamp;
 pub mod value;
 pub mod vector_list;
 pub mod version_vector;
@@ -40,6 +41,7 @@ pub use panic::AbortOnPanic;
 pub use reclaimable_cache::ReclaimableCache;
 pub use schema::{ColumnDefinition, ColumnType, Distribution, TableSchema};
 pub use seals::Seals;
+pub use stamp::{ExclusiveTable, Stamp, StoreBoot};
 pub use value::Value;
 pub use version_vector::{Cut, VersionVector};
 

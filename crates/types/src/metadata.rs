@@ -27,6 +27,8 @@ pub enum MetadataTag {
     StagedChunk = 40,
     /// A deletion has seen an insert if it has seen a resend of that.
     ResendRule = 60,
+    /// The table of which a commit has seen more than its read cut says.
+    ExclusiveTable = 80,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

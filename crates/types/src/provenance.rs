@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, Commit, CommitId, DefaultColumns, Dependencies, HybridTimestamp, Operation,
-    SkippedWrite, SqlError, SqlResult, TableSchema, UpsertBranch, Value,
+    SkippedWrite, SqlError, SqlResult, Stamp, TableSchema, UpsertBranch, Value,
 };
 
 /// A commit without its writes.
@@ -49,6 +49,8 @@ pub enum Action {
     Upsert(Vec<Assignment>, UpsertBranch, DefaultColumns),
     /// The insert of a row that the commit removes from this key.
     InsertMoved(Vec<Value>),
+    /// See [`Operation::Stamp`].
+    Stamp(Arc<Stamp>),
 }
 
 /// The origin of a stored row: which commit did what with it.
@@ -117,6 +119,7 @@ impl Action {
             Operation::Delete { key } => (Self::Delete, key),
             Operation::ChangeKey { key, new_key } => (Self::ChangeKey(new_key.clone()), key),
             Operation::Skip { key, write } => (Self::Skip(write.clone()), key),
+            Operation::Stamp { key, stamp } => (Self::Stamp(stamp.clone()), key),
         };
         let expected_count =
             if action.has_row() { schema.columns.len() } else { schema.primary_key.len() };
@@ -161,10 +164,19 @@ impl Action {
         matches!(self, Self::Delete | Self::ChangeKey(_))
     }
 
+    /// Returns whether a later deletion of its key erases the action. A stamp must outlast the operations
+    /// that it describes, because a second copy of those can still arrive.
+    pub fn is_erasable(&self) -> bool {
+        !self.is_deletion() && !matches!(self, Self::Stamp(_))
+    }
+
     /// Returns whether the action writes its stored row to a key that has none. Otherwise only the
     /// key columns of the stored row have values.
     pub fn has_row(&self) -> bool {
-        !matches!(self, Self::Update(_) | Self::Delete | Self::ChangeKey(_) | Self::Skip(_))
+        !matches!(
+            self,
+            Self::Update(_) | Self::Delete | Self::ChangeKey(_) | Self::Skip(_) | Self::Stamp(_)
+        )
     }
 }
 

@@ -54,20 +54,23 @@ def test_value_follows_its_renamed_column(start_cluster, add_store, alterations)
 
 
 @pytest.mark.parametrize(
-    ("alterations", "key"),
-    [
-        (["DROP amount", ADD, COPY], "PRIMARY KEY"),
-        ([COPY, RENAME, ADD, SECOND_COPY], "PRIMARY KEY"),
-        (["ADD PRIMARY KEY (sale_id)"], ""),
-    ],
-    ids=["dropped", "renamed_between_copies", "added_primary_key"],
+    "alterations",
+    [["DROP amount", ADD, COPY], [COPY, RENAME, ADD, SECOND_COPY]],
+    ids=["dropped", "renamed_between_copies"],
 )
-def test_column_without_a_match_rejects_the_transaction(start_cluster, add_store, alterations, key):
-    office, _ = forward_sale_after_ddl(start_cluster, add_store, alterations, key)
+def test_column_without_a_match_rejects_the_transaction(start_cluster, add_store, alterations):
+    office, _ = forward_sale_after_ddl(start_cluster, add_store, alterations)
     assert fetch_rows(office, "SELECT * FROM sales") == []
     [(error_code, is_applied, reason, statements)] = fetch_rows(office, REJECTIONS)
     assert (error_code, is_applied) == ("42703", False)
     assert "no certain match" in reason and "'250'" in statements
+
+
+def test_insert_applies_after_its_table_gets_a_primary_key(start_cluster, add_store):
+    alterations = ["ADD PRIMARY KEY (sale_id)"]
+    office, till = forward_sale_after_ddl(start_cluster, add_store, alterations, key="")
+    assert fetch_rows(office, "TABLE sales") == [(1, 250)] and fetch_rows(office, REJECTIONS) == []
+    wait_for_rows(till, "TABLE local.sales", [(1, 250)])
 
 
 def has_value_on_disk(store, value):

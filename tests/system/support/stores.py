@@ -23,6 +23,14 @@ SHOP_SETUP = (
     """CREATE PUBLICATION shop FOR TABLE sales WHERE (store_id = current_store()),
         payments WHERE (store_id = current_store()), items""",
 )
+STOCK_SETUP = (
+    """CREATE TABLE stock (store_id int, item_id int, quantity int NOT NULL CHECK (quantity >= 0),
+        label text, PRIMARY KEY (store_id, item_id))""",
+    """INSERT INTO stock SELECT store_id, item_id, 100, label FROM (VALUES (17), (18)) AS stores (store_id),
+        (VALUES (1, 'tea'), (2, 'milk'), (3, 'rice')) AS labels (item_id, label)""",
+    *SHOP_SETUP[:-1],
+    SHOP_SETUP[-1] + ", stock WHERE (store_id = current_store())",
+)
 
 
 class Link:
@@ -176,6 +184,17 @@ def start_shop(start_cluster, add_store, node_count=1, setup=SHOP_SETUP, **optio
     cluster = start_cluster(node_count)
     cluster.run_statements(*setup)
     store = add_store(cluster, **options)
+    return cluster, store, cluster.connect(node_count - 1), start_store(store)
+
+
+def start_editing_shop(
+    start_cluster, add_store, node_count=1, setup=STOCK_SETUP, tables="sales, payments, stock"
+):
+    """Do what start_shop does, for a store that may also update and delete the rows of `tables`."""
+    cluster = start_cluster(node_count)
+    cluster.run_statements(*setup)
+    store = add_store(cluster, tables=tables)
+    cluster.run_statements(f"GRANT UPDATE, DELETE ON {tables} TO store_17")
     return cluster, store, cluster.connect(node_count - 1), start_store(store)
 
 

@@ -69,8 +69,8 @@ pub fn plan_copy(statement: CopyStatement, name_scope: &NameScope) -> SqlResult<
     let format = CopyFormat::from_options(&statement.options, statement.is_input)?;
     let query = match statement.source {
         CopySource::Table { name, columns } if statement.is_input => {
-            let table = name_scope
-                .get_insert_target(name_scope.get_table(&syntax::get_table_name(&name)?)?);
+            let table =
+                name_scope.get_write_target(name_scope.get_table(&syntax::get_table_name(&name)?)?);
             let targets = resolve_input_columns(&table.schema, columns, &format)?;
             format.check_forced_columns(&describe_columns(&table.schema, &targets))?;
             let has_key = table.schema.primary_key.iter().all(|column| targets.contains(column));

@@ -167,6 +167,19 @@ pub(super) fn constrain_assignments(
     Ok(())
 }
 
+/// Returns the results that `conditions` allow for an increment of the column with index `column` and `name`.
+pub fn compute_increment_bounds(
+    conditions: &[Condition],
+    column: usize,
+    name: &str,
+) -> SqlResult<Option<Bounds>> {
+    let mut conditions = conditions.iter().filter(|condition| condition.columns.contains(&column));
+    conditions.try_fold(None, |bounds: Option<Bounds>, condition| match &condition.rule {
+        Rule::Range(range) => Ok(Some(intersect_bounds(bounds.as_ref().unwrap_or(range), range))),
+        Rule::Query(_) => Err(build_increment_error(name, condition)),
+    })
+}
+
 fn find_column(table: &TableDefinition, name: &str) -> SqlResult<usize> {
     let index = table.columns.iter().position(|column| column.name == name && !column.is_hidden);
     index.ok_or_else(|| {

@@ -113,7 +113,7 @@ impl InsertPlan {
         ])?;
         let alias = insert.table_alias.as_ref().map(|alias| &alias.alias);
         let mut scope = TableScope::resolve_name(name_scope, name, alias)?;
-        scope.table = name_scope.get_insert_target(scope.table);
+        scope.table = name_scope.get_write_target(scope.table);
         let names = insert.columns.iter().map(|name| syntax::normalize_object_name(name).join("."));
         let source = plan_source(&scope.table, &names.collect_vec(), insert.source)?;
         let conditions = plan_conditions(&scope.table)?;

@@ -146,11 +146,12 @@ impl ModifyPlan {
     }
 
     fn build(
-        scope: TableScope,
+        mut scope: TableScope,
         assignments: Option<Vec<ast::Assignment>>,
         Clauses { joined_tables, selection, mut returning }: Clauses,
         name_scope: &NameScope,
     ) -> SqlResult<Self> {
+        scope.table = name_scope.get_write_target(scope.table);
         let schema = &scope.table.schema;
         let mut constants = Constants::default();
         let is_self_contained = !reads_table(&joined_tables, name_scope)

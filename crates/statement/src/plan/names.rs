@@ -105,8 +105,8 @@ impl NameScope {
         super::find_table(&self.catalog, &self.get_relation(name)?.name)
     }
 
-    /// Returns the table that an insert into `table` writes. At a store node that is its local copy.
-    pub fn get_insert_target(&self, table: Arc<CatalogTable>) -> Arc<CatalogTable> {
+    /// Returns the table that a write to `table` changes. At a store node that is its local copy.
+    pub fn get_write_target(&self, table: Arc<CatalogTable>) -> Arc<CatalogTable> {
         let find_copy =
             || self.catalog.find_relation_in(LOCAL_SCHEMA, &table.sql_name.name).cloned();
         self.search_path.is_at_store.then(find_copy).flatten().unwrap_or(table)

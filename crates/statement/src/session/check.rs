@@ -118,7 +118,8 @@ fn get_written_values(
         | Operation::InsertIfExpired { .. }
         | Operation::Delete { .. }
         | Operation::ChangeKey { .. }
-        | Operation::Skip { .. } => return None,
+        | Operation::Skip { .. }
+        | Operation::Stamp { .. } => return None,
     };
     let get_value = |&column: &usize| {
         if let Some(position) = schema.primary_key.iter().position(|&index| index == column) {

@@ -272,10 +272,10 @@ impl Session {
         {
             return Err(build_undefined_parameter_error(&format!("${}", plan.parameter_count)));
         }
-        // The inserts of a store name their tables, so a reload of its copy does not affect them.
-        if let Some((table, _)) =
-            find_write_target(&plan.kind).filter(|_| self.node.store.is_none())
-        {
+        // The writes of a store name their tables, so a reload of its copy does not affect them.
+        if self.node.store.is_some() {
+            self.prepare_till_statement(&plan.kind).await?;
+        } else if let Some((table, _)) = find_write_target(&plan.kind) {
             self.check_write_target(table).await?;
         }
         self.scope.has_query |=

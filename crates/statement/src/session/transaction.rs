@@ -19,6 +19,7 @@ use rumordb_types::{
 use super::read_tracking::ReplicaReader;
 use super::rewrite::RewrittenTable;
 use super::staging::StagedGeneration;
+use super::stores::StoreScope;
 use super::{Session, Settings};
 use crate::parser::TransactionStatement;
 
@@ -59,6 +60,7 @@ pub(super) struct TransactionScope {
     /// The privilege ids of the tables with `ON COMMIT DROP`.
     pub tables_to_drop: Vec<TableId>,
     pub rewritten_tables: Vec<RewrittenTable>,
+    pub store: StoreScope,
     /// The generations that its large writes have filled, also those of discarded statements.
     pub staged_generations: Vec<StagedGeneration>,
     savepoints: Vec<(String, Arc<SessionSavepoint>)>,
@@ -219,6 +221,7 @@ impl Session {
         if matches!(&body, MutationBody::Operations(operations) if operations.is_empty()) {
             return Ok(());
         }
+        self.check_till_writes(&body)?;
         if self.node.store.is_some() || !self.has_privilege(table, Privilege::Update) {
             body.forbid_replacement();
         }
@@ -261,6 +264,7 @@ impl Session {
             cut_pin: _cut_pin,
             mut staged_generations,
             block,
+            store: StoreScope { read_position, forwarded_read_cut },
             ..
         } = std::mem::take(&mut self.scope);
         let holdable_cursors = self.cursors.end_transaction();
@@ -286,14 +290,18 @@ impl Session {
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         if let Some(store) = self.node.store.clone().filter(|_| !mutations.is_empty()) {
-            Box::pin(self.commit_at_store(store, std::mem::take(mutations))).await?;
+            Box::pin(self.commit_at_store(store, std::mem::take(mutations), read_position)).await?;
         } else if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             self.prepare_client_commit(has_client_writes).await;
             let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };
-            let request = commit
+            let mut request = commit
                 .build_request(&reader, &mut self.read_set, self.client, &mut self.token)
                 .await;
+            if let Some((read_cut, receipts)) = forwarded_read_cut {
+                request.read_cut = Some(read_cut);
+                request.metadata.insert_field(&receipts);
+            }
             let receipt = self.commit_after_client_writes(request).await;
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());
             self.token = receipt?.token;

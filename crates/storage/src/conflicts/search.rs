@@ -321,7 +321,15 @@ impl<'a> ConflictSearch<'a> {
         if self.is_erased(operation) {
             return conflicts;
         }
+        let is_skipped =
+            self.cut.contains_commit(commit) && replay.state.skip_operation(provenance);
+        if matches!(provenance.action, Action::Stamp(_)) {
+            return conflicts;
+        }
         let id = replay.numbering.assign_id(provenance);
+        if is_skipped {
+            return conflicts;
+        }
         if self.seen_by_drop.is_none() && self.cut.contains_commit(commit) {
             let expired_row =
                 replay.state.take_expired_row(table, Some((provenance, key_expiries)));

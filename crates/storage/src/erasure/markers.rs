@@ -252,9 +252,9 @@ fn list_markers(table: &Table, batch: &KeyBatch, frontier: &VersionVector) -> Sq
         for found in chunk.operations {
             let (index, write, position) =
                 (found.key_index, &found.run.first, found.get_position());
-            let is_later = |last @ (_, commit, _)| position < last && commit != write.commit.id;
-            if !write.action.is_deletion()
-                && deletions.find_last_position(index).is_some_and(is_later)
+            let deletion = deletions.find_erasing_deletion(index, position);
+            if write.action.is_erasable()
+                && deletion.is_some_and(|commit| commit != write.commit.id)
                 && !deletions.is_erased(index, write, position)
             {
                 batch.charge_bytes(size_of::<(Key, [Value; 3])>())?;

@@ -6,11 +6,16 @@
 //!
 //! An unseen write outside the frontier stays, and is a conflict. So does each unseen write under an
 //! erasure of release 0.2 or earlier, which has no [`ErasedRange`].
+//!
+//! Of the unseen writes, a store's deletion erases only the earlier ones of that store. A gateway that is cut off
+//! may hold an earlier copy of the deletion. Once that arrives, the writes between the copies affect the row.
+
+use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_types::{
-    CommitId, ConflictRule, HybridTimestamp, SqlResult, TableId, UpsertBranch, VersionVector,
+    CommitId, ConflictRule, HybridTimestamp, SqlResult, Stamp, TableId, UpsertBranch, VersionVector,
 };
 use serde::Serialize;
 
@@ -20,6 +25,9 @@ use crate::keys::{
 use crate::operation::{Action, CommitHeader, Key, Position, Provenance};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
+
+/// The stamps of one key, in replay order.
+type StampList = Vec<(Position, Arc<Stamp>)>;
 
 /// The deletions in `(base, frontier]` erase all earlier operations of their keys in `frontier`.
 #[derive(Clone, Debug, Serialize)]
@@ -47,6 +55,8 @@ pub(crate) struct Deletions<'a> {
     ranges: &'a [ErasedRange],
     keys: &'a [Key],
     lists: Vec<Vec<(Position, CommitHeader)>>,
+    /// The stamps of each key with a deletion.
+    stamps: Vec<StampList>,
 }
 
 impl ErasureScope {
@@ -93,8 +103,9 @@ impl<'a> Deletions<'a> {
             batch.charge_bytes(size_of::<(Position, CommitHeader)>())
         })?;
         deletions.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
+        let stamps = load_stamps(table, batch, &deletions)?;
         let ranges = table.erasure_scope.as_ref().map_or(&[][..], |scope| &scope.ranges);
-        Ok(Self { table: table.schema.id, ranges, keys: &batch.keys, lists: deletions })
+        Ok(Self { table: table.schema.id, ranges, keys: &batch.keys, lists: deletions, stamps })
     }
 
     /// Returns the keys of `batch` that have a deletion in the scope of `table`.
@@ -111,14 +122,14 @@ impl<'a> Deletions<'a> {
             commit.has_seen(operation.commit.id)
                 && !follows_earlier_read(operation, commit, (self.table, &self.keys[key_index]))
         };
-        let shares_range = |(_, commit): &(Position, CommitHeader)| {
+        let shares_range = |(end, commit): &(Position, CommitHeader)| {
             self.ranges.iter().any(|ErasedRange { base, frontier }| {
                 !base.contains_commit(commit.id)
                     && frontier.contains_commit(commit.id)
                     && frontier.contains_commit(operation.commit.id)
-            })
+            }) && self.can_erase_unseen(key_index, *end, position)
         };
-        !operation.action.is_deletion()
+        operation.action.is_erasable()
             && (later.iter().any(has_seen) || later.iter().any(shares_range))
     }
 
@@ -126,6 +137,58 @@ impl<'a> Deletions<'a> {
     pub fn find_last_position(&self, key_index: usize) -> Option<Position> {
         Some(self.lists.get(key_index)?.last()?.0)
     }
+
+    /// Returns the last deletion of the key with `key_index` that an [`ErasedRange`] lets erase the write at `position`.
+    pub fn find_erasing_deletion(&self, key_index: usize, position: Position) -> Option<CommitId> {
+        let ends = self.lists.get(key_index)?.iter().rev().map(|(end, _)| *end);
+        let mut later = ends.take_while(|&end| position < end);
+        later
+            .find(|&end| self.can_erase_unseen(key_index, end, position))
+            .map(|(_, commit, _)| commit)
+    }
+
+    /// Returns whether the write at `position` precedes every copy of the deletion at `end`, or is a second copy.
+    /// Another copy of the deletion's own transaction can insert the row again.
+    fn can_erase_unseen(&self, key_index: usize, end: Position, position: Position) -> bool {
+        let stamps = &self.stamps[key_index];
+        let find_stamp = |position: Position| {
+            let earlier = &stamps[..stamps.partition_point(|(other, _)| *other < position)];
+            earlier
+                .last()
+                .filter(|((_, commit, _), _)| *commit == position.1)
+                .map(|(_, stamp)| stamp)
+        };
+        find_stamp(end).is_none_or(|deletion| {
+            find_stamp(position).is_some_and(|write| {
+                write.sequence < deletion.sequence
+                    && deletion.follows_transaction(write.boot, write.sequence)
+            })
+        })
+    }
+}
+
+/// Returns the stamps of each key of `batch` whose list of `deletions` is not empty.
+fn load_stamps(
+    table: &Table,
+    batch: &KeyBatch,
+    deletions: &[Vec<(Position, CommitHeader)>],
+) -> SqlResult<Vec<StampList>> {
+    let mut stamps = vec![Vec::new(); deletions.len()];
+    let indices = deletions.iter().positions(|list| !list.is_empty()).collect_vec();
+    if indices.is_empty() {
+        return Ok(stamps);
+    }
+    visit_operations(table, &batch.select_keys(&indices)?, &OperationFilter::default(), |chunk| {
+        for found in chunk.operations {
+            if let Action::Stamp(stamp) = &found.run.first.action {
+                stamps[indices[found.key_index]].push((found.get_position(), stamp.clone()));
+                batch.charge_bytes(size_of::<(Position, Stamp)>())?;
+            }
+        }
+        Ok(())
+    })?;
+    stamps.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
+    Ok(stamps)
 }
 
 /// Returns whether `operation` writes a value of the row with `key` that the client of the `deleting`

@@ -110,6 +110,11 @@ impl KeySummary {
         key_expiries: &KeyExpiries,
     ) -> bool {
         let (schema, state) = (&*table.schema, &mut self.state);
+        self.operation_count += 1;
+        if state.skip_operation(provenance) {
+            self.order.append_barrier(position);
+            return false;
+        }
         let expired_row = state.take_expired_row(table, Some((provenance, key_expiries)));
         let has_expiry_conflict = expired_row.is_some_and(|row| {
             state.find_late_row(table, &row).is_some()
@@ -121,13 +126,15 @@ impl KeySummary {
             (Some(assignments), Some(row))
                 if state.is_updated
                     && !assignments.is_empty()
-                    && kind != Some(ConflictKind::FailedIncrement) =>
+                    && !matches!(
+                        kind,
+                        Some(ConflictKind::FailedIncrement | ConflictKind::MissingRow)
+                    ) =>
             {
                 self.order.append_update(schema, position, assignments, row)
             }
             _ => self.order.append_barrier(position),
         }
-        self.operation_count += 1;
         // A later insert can make a skipped write a conflict.
         let has_conflict = kind.is_some()
             || has_expiry_conflict

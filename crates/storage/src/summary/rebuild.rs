@@ -22,7 +22,7 @@ use crate::replica::Table;
 pub(crate) struct PrefixSummary {
     pub(super) end: HybridTimestamp,
     /// Lacks its row.
-    summary: KeySummary,
+    pub(super) summary: KeySummary,
     pub(super) row: Option<Row>,
 }
 

@@ -12,7 +12,7 @@ use rumordb_types::error::build_corruption_error;
 use rumordb_types::{ColumnType, Distribution, SqlResult, TableSchema, Value};
 
 use super::{KeySummary, OperationReference, PrefixSummary};
-use crate::encoding::{append_encoding, decode_value};
+use crate::encoding::{append_encoding, decode_extended_value};
 use crate::keys::{KeyBatch, RowAddress};
 use crate::operation::{Key, Row, measure_values};
 use crate::replica::Table;
@@ -37,8 +37,25 @@ pub(crate) struct StoredKey {
 impl KeySummary {
     /// Returns the row that stores this summary of `key`, and its `prefix`.
     pub fn encode_row(&self, key: &Key, prefix: Option<&PrefixSummary>) -> Row {
-        let bytes = append_encoding(Vec::with_capacity(128), &(self, prefix));
+        let mut bytes = append_encoding(Vec::with_capacity(128), &(self, prefix));
+        if let Some(stamps) = &self.state.stamps {
+            let prefix_stamps = prefix.and_then(|prefix| prefix.summary.state.stamps.as_ref());
+            bytes = append_encoding(bytes, &(stamps, prefix_stamps));
+        }
         key.iter().cloned().chain([Value::Bytes(bytes)]).collect()
+    }
+
+    /// Decodes the last value of [`Self::encode_row`].
+    fn decode_bytes(bytes: &[u8]) -> SqlResult<(Self, Option<Box<PrefixSummary>>)> {
+        let ((mut summary, mut prefix), stamps): ((Self, Option<Box<PrefixSummary>>), _) =
+            decode_extended_value(bytes, DESCRIPTION)?;
+        if let Some((stamps, prefix_stamps)) = stamps {
+            summary.state.stamps = Some(stamps);
+            if let Some(prefix) = &mut prefix {
+                prefix.summary.state.stamps = prefix_stamps;
+            }
+        }
+        Ok((summary, prefix))
     }
 }
 
@@ -78,7 +95,7 @@ pub(crate) fn load_stored_keys(
         let mut stored = StoredKey { row_address, summary_address, ..StoredKey::default() };
         match summary_row.as_deref() {
             Some([Value::Bytes(bytes)]) => {
-                let (mut summary, prefix): (KeySummary, _) = decode_value(bytes, DESCRIPTION)?;
+                let (mut summary, prefix) = KeySummary::decode_bytes(bytes)?;
                 (summary.state.row, summary.stored_row) = (rows[index].take(), row_address);
                 summary.charged_byte_count = summary.state.row.as_deref().map_or(0, measure_values);
                 summary.order.close_barrier();

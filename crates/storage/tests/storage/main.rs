@@ -15,6 +15,7 @@ mod random_expiries;
 mod random_histories;
 mod random_migrations;
 mod random_purges;
+mod random_stamps;
 mod repair;
 mod support;
 mod sweeps;

@@ -121,7 +121,8 @@ impl KeyModel {
                 InsertIfExpired { .. }
                 | InsertMoved { .. }
                 | InsertMovedVersion1 { .. }
-                | Operation::Skip { .. },
+                | Operation::Skip { .. }
+                | Operation::Stamp { .. },
                 _,
             ) => {
                 unreachable!("no history generates {operation:?}")

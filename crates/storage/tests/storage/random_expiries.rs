@@ -283,7 +283,8 @@ impl History {
             Operation::Update { .. }
             | Operation::Delete { .. }
             | Operation::ChangeKey { .. }
-            | Operation::Skip { .. } => None,
+            | Operation::Skip { .. }
+            | Operation::Stamp { .. } => None,
         };
         let row_time = row.map(|row| get_integer(&row[TIME]));
         (row_time, row_time.max(get_assigned_time(operation)).unwrap_or(i64::MIN))

@@ -6,29 +6,35 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use rumordb_catalog::CatalogTable;
-use rumordb_types::{
-    Assignment, AssignmentAction, Mutation, MutationBody, Operation, SqlResult, TableSchema, Value,
-};
+use rumordb_types::{Mutation, MutationBody, Operation, SqlResult, TableSchema};
 
-use super::{CopyState, LocalCopy, PARTITION};
-use crate::message::{FeedPosition, PublishedTable, RowChange};
+use super::keys::{KeyState, Row, TableKeys, extract_key};
+use super::operations::{PendingOperation, iter_operations};
+use super::{CopyState, LocalCopy};
+use crate::message::{FeedPosition, RowChange};
 use crate::run_blocking;
-use crate::transaction::{Insert, TextRow, Transaction, parse_value};
+use crate::transaction::Transaction;
 
-type Row = Vec<Value>;
-
-/// The pending rows that one commit inserts.
-const ROWS_PER_COMMIT: usize = 4096;
-/// A change that covers more pending rows causes a reload, which needs less memory.
-const MAX_COVERED_ROW_COUNT: usize = 50_000;
+/// The pending operations on one table that one commit applies.
+const OPERATIONS_PER_COMMIT: usize = 2048;
+/// A change that covers more pending keys causes a reload, which needs less memory.
+const MAX_COVERED_KEY_COUNT: usize = 16_384;
 
 /// What a change of the cut means for one key.
 enum KeyChange {
     /// The new cut has this row.
     Added(Row),
     Removed,
-    /// An entry that the new cut covers has inserted the key, and the row is equal at both cuts.
+    /// An entry that the new cut covers has written the key, and the row is equal at both cuts.
     Covered,
+}
+
+/// What a change of the cut means for one table.
+#[derive(Default)]
+struct TableChanges {
+    keys: HashMap<Row, KeyChange>,
+    /// Whether an entry that the new cut covers has an edit of the table.
+    covers_edit: bool,
 }
 
 impl LocalCopy {
@@ -38,6 +44,9 @@ impl LocalCopy {
         position: FeedPosition,
         tables: &[Vec<Bytes>],
     ) -> SqlResult<()> {
+        if position.is_start_replicated {
+            self.read_cut.clone_from(&self.current.cut);
+        }
         let old_sequence = self.current.covered_sequence;
         let new_sequence = old_sequence.max(self.outbox.find_covered_sequence(&position.sequences));
         if new_sequence == old_sequence && tables.iter().flatten().all(Bytes::is_empty) {
@@ -45,26 +54,44 @@ impl LocalCopy {
             self.current.cut = Some(position.cut);
             return Ok(());
         }
+        // Otherwise the store's own writes would count as changed rows.
+        self.apply_new_entries().await?;
         self.current.cut = None;
-        let Some(mut changes) = self.list_covered_keys(new_sequence).await? else { return Ok(()) };
-        let mut mutations = Vec::new();
-        for (index, (changes, parts)) in changes.iter_mut().zip(tables).enumerate() {
-            let table = self.get_local_table(self.current.local_ids[index])?;
+        let local_tables = self.list_local_tables(&self.current)?;
+        let Some(mut changes) = self.list_covered_keys(&local_tables, new_sequence).await? else {
+            return Ok(());
+        };
+        let mut keys = Vec::new();
+        for ((table, changes), parts) in local_tables.iter().zip(&mut changes).zip(tables) {
+            let mut changes = std::mem::take(&mut changes.keys);
             for part in parts {
-                add_row_changes(&table.schema, changes, RowChange::decode_list(part)?);
+                add_row_changes(&table.schema, &mut changes, RowChange::decode_list(part)?);
             }
-            let (keys, changes): (Vec<_>, Vec<_>) = std::mem::take(changes).into_iter().unzip();
-            let stored_rows = self.read_rows(&table, keys).await?;
-            let operations = changes.into_iter().zip(stored_rows).filter_map(|(change, stored)| {
-                build_operation(&table.schema, change, stored, [old_sequence, new_sequence])
-            });
-            mutations.extend(build_mutation(&table, operations.collect()));
+            let mut loaded =
+                self.load_keys(table, changes.keys().cloned().collect(), old_sequence).await?;
+            for (key, state) in &mut loaded.states {
+                match changes.remove(key) {
+                    Some(KeyChange::Added(row)) => state.confirmed_row = Some(row),
+                    Some(KeyChange::Removed) => state.confirmed_row = None,
+                    Some(KeyChange::Covered) | None => {}
+                }
+            }
+            keys.push(loaded);
+        }
+        self.reapply_operations(&local_tables, &mut keys, new_sequence).await?;
+        let mut states = keys.iter().flat_map(|keys| keys.states.values());
+        let (has_changed_row, mut mutations) = (states.any(KeyState::has_changed_row), Vec::new());
+        for (keys, TableChanges { covers_edit, .. }) in keys.into_iter().zip(changes) {
+            mutations.extend(self.build_key_mutations(keys, new_sequence, covers_edit).await?);
         }
         if !mutations.is_empty() {
             self.write_states(&[&self.current]).await?;
             self.current.last_commit = self.commit_mutations(mutations).await?;
         }
         self.applied_sequence = self.applied_sequence.max(new_sequence);
+        if has_changed_row {
+            self.read_cut = Some(position.cut.clone());
+        }
         let state = CopyState {
             cut: Some(position.cut),
             covered_sequence: new_sequence,
@@ -73,70 +100,102 @@ impl LocalCopy {
         self.write_states(&[&state]).await.map(|()| self.current = state)
     }
 
-    /// Inserts the rows of the entries after `start_sequence` whose keys the tables of `state` lack.
-    /// Returns the last sequence.
+    /// Applies the entries after `start_sequence` to the tables of `state`, which can have some of their
+    /// operations already. Returns the last sequence.
     pub(super) async fn apply_outbox(
         &mut self,
         state: &CopyState,
         start_sequence: u64,
     ) -> SqlResult<u64> {
         let (mut sequence, end_sequence) = (start_sequence, self.outbox.get_last_sequence());
-        let mut rows = vec![Vec::new(); state.tables.len()];
+        let local_tables = self.list_local_tables(state)?;
+        let mut operations = local_tables.iter().map(|_| Vec::new()).collect_vec();
         while sequence < end_sequence {
             let transactions;
             (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
-            for (index, row) in iter_pending_rows(&state.tables, &transactions) {
-                rows[index].push(row);
-                if rows[index].len() == ROWS_PER_COMMIT {
-                    self.insert_pending_rows(state, &mut rows).await?;
+            for operation in iter_operations(&state.tables, &local_tables, &transactions) {
+                let index = operation.table_index;
+                operations[index].push(operation);
+                if operations[index].len() == OPERATIONS_PER_COMMIT {
+                    self.commit_operations(state, &local_tables, &mut operations).await?;
                 }
             }
         }
-        self.insert_pending_rows(state, &mut rows).await.map(|()| sequence)
+        self.commit_operations(state, &local_tables, &mut operations).await.map(|()| sequence)
     }
 
-    async fn insert_pending_rows(
+    /// Applies and removes the operations of each of the `local_tables` of `state`.
+    async fn commit_operations(
         &mut self,
         state: &CopyState,
-        rows_by_table: &mut [Vec<Row>],
+        local_tables: &[Arc<CatalogTable>],
+        operations_by_table: &mut [Vec<PendingOperation>],
     ) -> SqlResult<()> {
         let mut mutations = Vec::new();
-        for (&id, rows) in state.local_ids.iter().zip(rows_by_table) {
-            let table = self.get_local_table(id)?;
-            let rows =
-                rows.drain(..).unique_by(|row| extract_key(&table.schema, row)).collect_vec();
-            let keys = rows.iter().map(|row| extract_key(&table.schema, row)).collect();
-            let pairs = rows.into_iter().zip(self.read_rows(&table, keys).await?);
-            let operations = pairs
-                .filter(|(_, stored)| stored.is_none())
-                .map(|(row, _)| Operation::Insert { row });
-            mutations.extend(build_mutation(&table, operations.collect()));
+        for (table, operations) in local_tables.iter().zip(operations_by_table) {
+            let keys = operations.iter().map(|pending| &pending.key).unique().cloned().collect();
+            let mut keys = self.load_keys(table, keys, state.covered_sequence).await?;
+            operations.drain(..).for_each(|pending| apply_if_loaded(table, &mut keys, &pending));
+            mutations.extend(self.build_key_mutations(keys, state.covered_sequence, false).await?);
         }
         self.commit_mutations(mutations).await.map(drop)
     }
 
-    /// Returns, for each table, the keys of the entries from the covered sequence to `end_sequence`, unless
-    /// they are too many.
-    async fn list_covered_keys(
+    /// Gives the `keys` of each of `local_tables` their confirmed rows, with the operations that they had of
+    /// the entries after `start_sequence`.
+    async fn reapply_operations(
         &self,
-        end_sequence: u64,
-    ) -> SqlResult<Option<Vec<HashMap<Row, KeyChange>>>> {
-        let CopyState { tables, covered_sequence, .. } = &self.current;
-        let mut keys = tables.iter().map(|_| HashMap::new()).collect_vec();
-        let (mut sequence, mut row_count) = (*covered_sequence, 0);
+        local_tables: &[Arc<CatalogTable>],
+        keys: &mut [TableKeys],
+        start_sequence: u64,
+    ) -> SqlResult<()> {
+        let (mut sequence, mut end_sequence) = (start_sequence, 0);
+        for state in keys.iter_mut().flat_map(|keys| keys.states.values_mut()) {
+            end_sequence = end_sequence.max(state.position.0);
+            state.reset_row();
+        }
+        if end_sequence > start_sequence {
+            end_sequence =
+                end_sequence.max(self.applied_sequence).min(self.outbox.get_last_sequence());
+        }
         while sequence < end_sequence {
             let transactions;
             (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
-            for (index, row) in iter_pending_rows(tables, &transactions) {
-                let key = tables[index].primary_key.iter().map(|&column| row[column].clone());
-                keys[index].insert(key.collect(), KeyChange::Covered);
-                row_count += 1;
-                if row_count > MAX_COVERED_ROW_COUNT {
+            for pending in iter_operations(&self.current.tables, local_tables, &transactions) {
+                let index = pending.table_index;
+                apply_if_loaded(&local_tables[index], &mut keys[index], &pending);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns, for each of `local_tables`, the keys of the entries from the covered sequence to
+    /// `end_sequence`, unless they are too many.
+    async fn list_covered_keys(
+        &self,
+        local_tables: &[Arc<CatalogTable>],
+        end_sequence: u64,
+    ) -> SqlResult<Option<Vec<TableChanges>>> {
+        let CopyState { tables, covered_sequence, .. } = &self.current;
+        let mut changes = tables.iter().map(|_| TableChanges::default()).collect_vec();
+        let (mut sequence, mut key_count) = (*covered_sequence, 0);
+        while sequence < end_sequence {
+            let transactions;
+            (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
+            for pending in iter_operations(tables, local_tables, &transactions) {
+                let TableChanges { keys, covers_edit } = &mut changes[pending.table_index];
+                *covers_edit |= !matches!(pending.operation, Operation::InsertNew { .. });
+                key_count += usize::from(keys.insert(pending.key, KeyChange::Covered).is_none());
+                if key_count > MAX_COVERED_KEY_COUNT {
                     return Ok(None);
                 }
             }
         }
-        Ok(Some(keys))
+        Ok(Some(changes))
+    }
+
+    fn list_local_tables(&self, state: &CopyState) -> SqlResult<Vec<Arc<CatalogTable>>> {
+        state.local_ids.iter().map(|&id| self.get_local_table(id)).collect()
     }
 
     /// Returns some of the intact transactions in `(start_sequence, end_sequence]`, and the sequence up to
@@ -158,16 +217,6 @@ impl LocalCopy {
         })
         .await
     }
-
-    async fn read_rows(&self, table: &CatalogTable, keys: Vec<Row>) -> SqlResult<Vec<Option<Row>>> {
-        if keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (storage, schema) = (self.replication.get_storage().clone(), table.schema.clone());
-        // The replica also has the commits of erasures, which a cut must include.
-        let vector = storage.list_replicas().pop().map(|(_, vector)| vector).unwrap_or_default();
-        run_blocking(move || storage.read_rows(PARTITION, &schema, &keys, &vector)).await
-    }
 }
 
 /// Returns the write of `operations` to `table`, unless they are empty.
@@ -177,10 +226,11 @@ pub(super) fn build_mutation(table: &CatalogTable, operations: Vec<Operation>) -
         .then(|| Mutation { schema, body: MutationBody::Operations(operations) })
 }
 
-/// Returns the local form of `row` of the cluster, which is not pending.
-pub(super) fn build_confirmed_row(mut row: Row) -> Row {
-    row.push(Value::Null);
-    row
+/// Applies `pending` to its key, if that is one of the `keys` of `table`.
+fn apply_if_loaded(table: &CatalogTable, keys: &mut TableKeys, pending: &PendingOperation) {
+    if let Some(state) = keys.states.get_mut(&pending.key) {
+        state.apply_operation(&table.schema, pending.position, &pending.operation);
+    }
 }
 
 fn add_row_changes(
@@ -197,77 +247,4 @@ fn add_row_changes(
             RowChange::Removed(key) => _ = changes.insert(key, KeyChange::Removed),
         }
     }
-}
-
-/// Returns the write that applies `change` to the `stored` row, given the old and the new covered sequence.
-fn build_operation(
-    schema: &TableSchema,
-    change: KeyChange,
-    stored: Option<Row>,
-    [old_sequence, new_sequence]: [u64; 2],
-) -> Option<Operation> {
-    let Some(stored) = stored else {
-        let KeyChange::Added(row) = change else { return None };
-        return Some(Operation::Insert { row: build_confirmed_row(row) });
-    };
-    let (pending_column, values) = stored.split_last()?;
-    let sequence = if let Value::Integer(sequence) = *pending_column { sequence as u64 } else { 0 };
-    let key = extract_key(schema, &stored);
-    match change {
-        // The usual sale needs no second write: its sequence now counts as covered.
-        KeyChange::Added(row) if row == values && sequence <= new_sequence => None,
-        KeyChange::Added(row) => {
-            let columns = schema.columns.iter().zip(build_confirmed_row(row)).zip(&stored);
-            let assignments =
-                columns.filter(|((_, new), old)| new != *old).map(|((column, new), _)| {
-                    Assignment { column: column.id, action: AssignmentAction::Set(new) }
-                });
-            Some(Operation::Update { key, assignments: assignments.collect() })
-        }
-        KeyChange::Removed => (sequence <= new_sequence).then_some(Operation::Delete { key }),
-        KeyChange::Covered => (old_sequence < sequence && sequence <= new_sequence)
-            .then_some(Operation::Delete { key }),
-    }
-}
-
-/// Iterates over the rows of `transactions` that fit `tables`, each with the index of its table and with
-/// its sequence in the last column.
-fn iter_pending_rows<'a>(
-    tables: &'a [Arc<PublishedTable>],
-    transactions: &'a [(u64, Transaction)],
-) -> impl Iterator<Item = (usize, Row)> + Send + 'a {
-    let inserts = transactions.iter().flat_map(|(sequence, transaction)| {
-        transaction.inserts.iter().map(|insert| (*sequence, insert))
-    });
-    let convert_insert = |(sequence, insert): (u64, &'a Insert)| {
-        let target = &insert.target;
-        let index = tables.iter().position(|table| table.name == target.table_name)?;
-        let table = &tables[index];
-        let mut sources = vec![None; table.columns.len()];
-        for (source, column) in target.columns.iter().enumerate() {
-            table.find_column(target, column).inspect(|&index| sources[index] = Some(source));
-        }
-        Some(insert.iter_rows().filter_map(move |texts| {
-            let mut row = convert_row(table, &sources, &texts)?;
-            row.push(Value::Integer(sequence as i64));
-            Some((index, row))
-        }))
-    };
-    inserts.filter_map(convert_insert).flatten()
-}
-
-/// Returns the row of `table` whose columns have the values of `texts` at `sources`, if that is valid.
-fn convert_row(table: &PublishedTable, sources: &[Option<usize>], texts: &TextRow) -> Option<Row> {
-    let values = table.columns.iter().zip(sources).map(|((_, column), source)| {
-        let value = match *source {
-            Some(source) => parse_value(column.column_type, texts[source]).ok()?,
-            None => column.missing_value.clone(),
-        };
-        (column.is_nullable || value != Value::Null).then_some(value)
-    });
-    values.collect()
-}
-
-fn extract_key(schema: &TableSchema, row: &[Value]) -> Row {
-    schema.primary_key.iter().map(|&column| row[column].clone()).collect()
 }

@@ -1,14 +1,16 @@
 //! The published rows at a store, in the tables of a one-node cluster.
 //!
 //! The copy equals one cut of the cluster, plus the outbox entries after the *covered sequence*. Those are
-//! applied before the next query, so a till's commit waits for no second fsync. Their rows are *pending*: a
-//! hidden column holds the entry's sequence. Once a cut covers the entry, a row that this cut lacks is
-//! deleted, because the cluster has rejected, deleted or filtered it out.
+//! applied before the next query, so a till's commit waits for no second fsync. Their writes are *pending*.
+//! Once a cut covers an entry, its keys get the rows of that cut, because the cluster may have rejected or
+//! overwritten it. `keys` has the state that allows this.
 //!
 //! `changes` applies the feed and the outbox, and `reload` replaces all tables. A state file holds the cut. It
 //! is removed from the file before the rows change, so a crash in between causes a reload and no wrong row.
 
 mod changes;
+mod keys;
+mod operations;
 mod reload;
 
 use std::collections::HashMap;
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::{
     ChangeRequest, PublishedTable, append_checksum, encode_value, hash_tables, verify_checksum,
 };
+use crate::transaction::{MAX_EARLIER_BOOT_COUNT, ReadPosition};
 use crate::{Outbox, run_blocking};
 
 /// The schema of the tables that hold the copy.
@@ -55,6 +58,9 @@ pub(crate) struct LocalCopy {
     staged: CopyState,
     /// The entries up to this sequence are in the tables of `current`.
     applied_sequence: u64,
+    /// The cut that edits have seen. A gateway must be able to read it, so it is one that is not yet
+    /// replicated only if that has changed a row.
+    read_cut: Option<String>,
 }
 
 /// One set of local tables.
@@ -90,6 +96,7 @@ impl LocalCopy {
         let states = read_states(&*file_system)?;
         let (current, staged, applied_sequence) = Default::default();
         let mut copy = Self {
+            read_cut: None,
             replication,
             file_system,
             outbox,
@@ -107,6 +114,7 @@ impl LocalCopy {
             }
         }
         copy.applied_sequence = copy.current.covered_sequence;
+        copy.read_cut.clone_from(&copy.current.cut);
         copy.drop_unused_tables().await?;
         copy.register_tables(&copy.current);
         Ok(copy)
@@ -133,20 +141,37 @@ impl LocalCopy {
     }
 
     /// Applies the outbox, and returns a cut with no part of any later change.
-    pub async fn choose_read_cut(&mut self) -> SqlResult<Cut> {
+    pub async fn choose_read_cut(&mut self) -> SqlResult<(Cut, ReadPosition)> {
         if !self.is_loaded() {
             let message = "this store has not loaded its local copy from the cluster";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("system.outbox shows the state of the link. Inserts work meanwhile."));
         }
+        self.apply_new_entries().await?;
+        // The readable cut adds the commits of erasures and purges.
+        let mut cut = self.replication.get_view().get_readable_cut().clone();
+        cut.join(&self.token);
+        let position = ReadPosition {
+            cut: self.read_cut.clone(),
+            sequence: self.applied_sequence,
+            earlier_boots: self
+                .outbox
+                .get_earlier_boots()
+                .iter()
+                .rev()
+                .take(MAX_EARLIER_BOOT_COUNT)
+                .copied()
+                .collect(),
+        };
+        Ok((cut, position))
+    }
+
+    async fn apply_new_entries(&mut self) -> SqlResult<()> {
         if self.applied_sequence < self.outbox.get_last_sequence() {
             let (state, start_sequence) = (self.current.clone(), self.applied_sequence);
             self.applied_sequence = self.apply_outbox(&state, start_sequence).await?;
         }
-        // The readable cut adds the commits of erasures and purges.
-        let mut cut = self.replication.get_view().get_readable_cut().clone();
-        cut.join(&self.token);
-        Ok(cut)
+        Ok(())
     }
 
     fn is_intact(&self, state: &CopyState) -> bool {

@@ -17,7 +17,8 @@ use rumordb_types::{
     ColumnType, Cut, Distribution, Mutation, Operation, SqlError, SqlResult, TableId, Value,
 };
 
-use super::changes::{build_confirmed_row, build_mutation};
+use super::changes::build_mutation;
+use super::keys::{build_confirmed_row, find_edit_table, format_edit_table_name, is_edit_table};
 use super::{CopyState, LOCAL_SCHEMA, LocalCopy};
 use crate::message::{FeedPosition, PublishedTable, RowChange, build_message_error};
 use crate::run_blocking;
@@ -62,9 +63,9 @@ impl LocalCopy {
     /// Makes the staging tables, which have all rows of `position`, the current ones.
     pub async fn finish_reload(&mut self, position: FeedPosition) -> SqlResult<()> {
         let covered_sequence = self.outbox.find_covered_sequence(&position.sequences);
+        self.staged.covered_sequence = covered_sequence;
         let applied_sequence = self.apply_outbox(&self.staged.clone(), covered_sequence).await?;
         (self.staged.cut, self.staged.load_time) = (Some(position.cut), Some(Utc::now()));
-        self.staged.covered_sequence = covered_sequence;
         self.publish_staging_tables().await?;
         self.applied_sequence = applied_sequence;
         tracing::info!(table_count = self.current.tables.len(), "loaded the local copy");
@@ -87,8 +88,27 @@ impl LocalCopy {
     pub async fn drop_unused_tables(&mut self) -> SqlResult<()> {
         self.staged = CopyState::default();
         let mut edit = self.start_edit();
-        edit.drop_tables(|table| table.sql_name.schema == STAGING_SCHEMA)?;
+        edit.drop_tables(|table| {
+            table.sql_name.schema == STAGING_SCHEMA
+                || is_edit_table(table) && !self.current.has_edit_table(table)
+        })?;
         self.commit_edit(edit).await
+    }
+
+    /// Returns the table with the edited keys of the local table `id`, and creates it at its first use.
+    pub(super) async fn create_edit_table(&mut self, id: TableId) -> SqlResult<Arc<CatalogTable>> {
+        let mut edit = self.start_edit();
+        if let Some(table) = find_edit_table(&edit.catalog, id) {
+            return Ok(table);
+        }
+        let columns = ["key", "state"].map(|name| ColumnSpecification {
+            is_nullable: false,
+            ..build_column(name, ColumnType::Bytea)
+        });
+        let name = format_edit_table_name(id);
+        let id = edit.add_table(&name, columns.into(), vec![0], Vec::new())?;
+        self.commit_edit(edit).await?;
+        self.get_local_table(id)
     }
 
     pub(super) fn register_tables(&self, state: &CopyState) {
@@ -108,7 +128,9 @@ impl LocalCopy {
 
     async fn publish_staging_tables(&mut self) -> SqlResult<()> {
         let (mut edit, staged) = (self.start_edit(), std::mem::take(&mut self.staged));
-        edit.drop_tables(|table| table.sql_name.schema != STAGING_SCHEMA)?;
+        edit.drop_tables(|table| {
+            table.sql_name.schema != STAGING_SCHEMA && !staged.has_edit_table(table)
+        })?;
         for (table, &id) in staged.tables.iter().zip(&staged.local_ids) {
             let rename = Alteration::Rename(RelationName::new(LOCAL_SCHEMA, &table.name));
             let change =
@@ -119,7 +141,7 @@ impl LocalCopy {
         self.register_tables(&staged);
         self.write_states(&[&staged, &self.current]).await?;
         self.commit_edit(edit).await?;
-        self.current = staged;
+        (self.read_cut, self.current) = (staged.cut.clone(), staged);
         Ok(())
     }
 
@@ -131,6 +153,17 @@ impl LocalCopy {
     async fn commit_edit(&mut self, edit: CatalogEdit) -> SqlResult<()> {
         self.token.join(&edit.token);
         self.commit_mutations(edit.mutations).await.map(drop)
+    }
+}
+
+fn build_column(name: &str, column_type: ColumnType) -> ColumnSpecification {
+    ColumnSpecification {
+        name: name.into(),
+        column_type,
+        is_nullable: true,
+        is_hidden: false,
+        default: None,
+        missing_value: Value::Null,
     }
 }
 
@@ -166,25 +199,29 @@ impl CatalogEdit {
     /// Creates a table in `schema` with the columns of `table` and the pending column, and returns its id.
     fn create_table(&mut self, schema: &str, table: &PublishedTable) -> SqlResult<TableId> {
         let pending_column = ColumnSpecification {
-            name: PENDING_COLUMN.into(),
-            column_type: ColumnType::BigInt,
-            is_nullable: true,
             is_hidden: true,
-            default: None,
-            missing_value: Value::Null,
+            ..build_column(PENDING_COLUMN, ColumnType::BigInt)
         };
         let columns = table.columns.iter().map(|(_, column)| ColumnSpecification {
             missing_value: Value::Null,
             ..column.clone()
         });
-        let name = RelationName::new(schema, &table.name).to_string();
-        let definition = TableDefinition {
-            name: name.clone(),
-            columns: columns.chain([pending_column]).collect(),
-            primary_key: table.primary_key.clone(),
-            distribution: Distribution::Hash(table.primary_key.clone()),
-            checks: table.checks.clone(),
-        };
+        let (name, columns) =
+            (RelationName::new(schema, &table.name), columns.chain([pending_column]));
+        self.add_table(&name, columns.collect(), table.primary_key.clone(), table.checks.clone())
+    }
+
+    fn add_table(
+        &mut self,
+        name: &RelationName,
+        columns: Vec<ColumnSpecification>,
+        primary_key: Vec<usize>,
+        checks: Vec<String>,
+    ) -> SqlResult<TableId> {
+        let (schema, name) = (&name.schema, name.to_string());
+        let distribution = Distribution::Hash(primary_key.clone());
+        let definition =
+            TableDefinition { name: name.clone(), columns, primary_key, distribution, checks };
         let relation = NewRelation::for_table(definition, schema, None);
         let change =
             self.catalog.build_relation_mutation_with_nonce(relation, Some(rand::random()));

@@ -115,6 +115,11 @@ impl Outbox {
         self.released_cut.lock().clone()
     }
 
+    /// Returns the boots that had entries when this one started, in their order, each with its last sequence.
+    pub(crate) fn get_earlier_boots(&self) -> &[(BootId, u64)] {
+        &self.earlier_boots
+    }
+
     /// Returns the boots that can have entries.
     pub(crate) fn list_boot_ids(&self) -> Vec<BootId> {
         self.iter_boots().map(|(boot_id, _)| boot_id).collect()

@@ -294,7 +294,11 @@ impl FeedReader {
         Ok(move |store_id| {
             let boots = stores.get(&store_id).into_iter().flatten();
             let sequences = boots.map(|(&boot_id, progress)| (boot_id, progress.applied_sequence));
-            FeedPosition { cut: cut.clone(), sequences: sequences.collect() }
+            FeedPosition {
+                cut: cut.clone(),
+                sequences: sequences.collect(),
+                is_start_replicated: false,
+            }
         })
     }
 

@@ -4,10 +4,12 @@
 //! read at a cut, replicated and backed up like any other. `administration` changes them.
 //!
 //! A store's role can run only `CALL rumordb.exchange($1)`. Its gateway answers through *internal sessions*,
-//! which have all privileges: `forwarding` commits the store's transactions once `validation` has accepted
-//! them, and `feed` reads the rows of its `publication`. `till` has the sessions of a store node itself.
+//! which have all privileges: `forwarding` commits the store's transactions once `validation` and `edits` have
+//! accepted them, and `feed` reads the rows of its `publication`. `till` has the sessions of a store node itself.
 
 mod administration;
+mod commit_groups;
+mod edits;
 mod feed;
 mod forwarding;
 mod publication;
@@ -22,10 +24,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
-use rumordb_replication::ConfirmationRequest;
 use rumordb_replication::service::{convert_join_error, get_node_name};
+use rumordb_replication::{ConfirmationRequest, ReadCut};
 use rumordb_store::message::{Request, Response, build_message_error};
-use rumordb_types::{ColumnType, Cut, SqlError, SqlResult, SqlState, Value};
+use rumordb_store::transaction::ReadPosition;
+use rumordb_types::{ColumnType, Cut, ExclusiveTable, SqlError, SqlResult, SqlState, Value};
 
 pub use self::feed::FeedRounds;
 use self::feed::Reload;
@@ -51,6 +54,15 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) struct GatewayState {
     forwarder: Option<Forwarder>,
     reload: Option<Reload>,
+}
+
+/// What a transaction of a store has read.
+#[derive(Default)]
+pub(super) struct StoreScope {
+    /// At the store: the state of the local copy, once the transaction has read that.
+    pub read_position: Option<ReadPosition>,
+    /// At a gateway: what the store had seen, in place of what the gateway has, and the table of receipts.
+    pub forwarded_read_cut: Option<(ReadCut, ExclusiveTable)>,
 }
 
 impl Session {
@@ -125,7 +137,12 @@ impl Session {
             }
             Request::ReadChanges(request) => {
                 drop(reload);
-                let (response, reload) = feed::read_changes(&node, store_id, request).await?;
+                let start = request.cut.clone();
+                let (mut response, reload) = feed::read_changes(&node, store_id, request).await?;
+                if let Response::Changes(position, _) = &mut response {
+                    position.is_start_replicated =
+                        start.is_some_and(|text| is_replicated_cut(&node, &text));
+                }
                 (response, GatewayState { forwarder, reload })
             }
             Request::ReadPage => {
@@ -192,6 +209,13 @@ impl Session {
         let batches = self.stream_rows(query, arguments).await?;
         batches.and_then(async |batch| read_rows(batch.columns())).try_concat().await
     }
+}
+
+/// Returns whether `text` is a cut whose commits are all replicated.
+fn is_replicated_cut(node: &Node, text: &str) -> bool {
+    let is_replicated =
+        |cut: Cut| node.replication.get_view().replicated_commits.covers(&cut.vector);
+    decode_cut(node, text).is_ok_and(is_replicated)
 }
 
 fn get_message(arguments: &Arguments) -> SqlResult<&[u8]> {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use itertools::Itertools;
-use rumordb_catalog::{Catalog, CatalogTable, RelationName};
+use rumordb_catalog::{Catalog, CatalogTable, Privilege, RelationName, SchemaPrivilege};
 use rumordb_replication::ReadPlan;
 use rumordb_store::message::PublishedTable;
+use rumordb_store::transaction::WriteKind;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, TableId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +17,9 @@ use super::get_store_table;
 use crate::node::Node;
 use crate::parser::{self, syntax};
 use crate::plan::check::list_current_checks;
+use crate::principal::Principal;
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The functions that return the time. `age` does so with one argument.
 const CLOCK_FUNCTIONS: [&str; 10] = [
     "age",
@@ -98,6 +100,36 @@ impl Publication {
     /// Returns the index of the table that stores call `name`.
     pub fn find_table(&self, name: &str) -> Option<usize> {
         self.tables.iter().position(|table| table.name == name)
+    }
+
+    /// Returns a privilege that `principal` lacks for a write of `kind` to the table with `index`.
+    pub fn find_missing_privilege(
+        &self,
+        principal: &Principal,
+        index: usize,
+        kind: WriteKind,
+    ) -> Option<&'static str> {
+        let (table, access) = (&self.sources[index], self.catalog.get_access_control());
+        if !principal.has_schema_privilege(access, table.schema_id, SchemaPrivilege::Usage) {
+            return Some("USAGE on its schema");
+        }
+        let privileges: &[_] = match kind {
+            WriteKind::Insert => &[Privilege::Insert],
+            WriteKind::Upsert => &[Privilege::Insert, Privilege::Update],
+            WriteKind::Update => &[Privilege::Update],
+            WriteKind::Delete => &[Privilege::Delete],
+        };
+        let has_privilege =
+            |&privilege: &Privilege| principal.has_privilege(access, table, privilege);
+        (!privileges.iter().all(has_privilege)).then(|| kind.describe_privileges())
+    }
+
+    /// Returns whether `principal` may update or delete rows of the table with `index`.
+    pub fn is_editable(&self, principal: &Principal, index: usize) -> bool {
+        self.tables[index].check_is_editable().is_ok()
+            && [WriteKind::Update, WriteKind::Delete]
+                .into_iter()
+                .any(|kind| self.find_missing_privilege(principal, index, kind).is_none())
     }
 
     fn resolve(catalog: Arc<Catalog>, text: String) -> SqlResult<Self> {

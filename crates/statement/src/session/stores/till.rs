@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use rumordb_catalog::CatalogTable;
 use rumordb_store::message::PublishedTable;
-use rumordb_store::transaction::{MAX_TRANSACTION_BYTES, Transaction};
+use rumordb_store::transaction::{MAX_TRANSACTION_BYTES, ReadPosition, Transaction};
 use rumordb_store::{LOCAL_SCHEMA, Store};
 use rumordb_transaction::{measure_operations, visit_block};
-use rumordb_types::{Mutation, MutationBody, Operation, SqlError, SqlResult, Value};
+use rumordb_types::provenance::Action;
+use rumordb_types::{
+    Assignment, Mutation, MutationBody, Operation, SqlError, SqlResult, TableSchema, Value,
+};
 
 use crate::parser::ControlStatement;
 use crate::plan::query::BoundQuery;
@@ -25,14 +28,6 @@ pub(super) fn check_till_plan(plan: &PlanKind) -> SqlResult<()> {
             .contains(&name.trim_start_matches("rumordb."))
     };
     let feature = match plan {
-        PlanKind::Insert(insert)
-            if matches!(insert.on_conflict, Some(ConflictAction::DoUpdate(_))) =>
-        {
-            "ON CONFLICT DO UPDATE"
-        }
-        PlanKind::CopyIn(copy) if copy.updates_existing_rows() => "a COPY that updates rows",
-        PlanKind::Modify(modify) if modify.assignments.is_some() => "UPDATE",
-        PlanKind::Modify(_) => "DELETE",
         PlanKind::Merge(_) => "MERGE",
         PlanKind::Ddl(_) => "DDL",
         PlanKind::Control(Control::Show(name)) if is_cluster_setting(name) => name,
@@ -40,6 +35,7 @@ pub(super) fn check_till_plan(plan: &PlanKind) -> SqlResult<()> {
         | PlanKind::Transaction(_)
         | PlanKind::Query(..)
         | PlanKind::Insert(_)
+        | PlanKind::Modify(_)
         | PlanKind::CopyIn(_)
         | PlanKind::CopyOut(..)
         | PlanKind::DeclareCursor(..)
@@ -83,7 +79,7 @@ impl Session {
         }
     }
 
-    /// At a store node, checks that `tables` are copies, and fixes a cut with all acknowledged inserts.
+    /// At a store node, checks that `tables` are copies, and fixes a cut with all acknowledged writes.
     pub(in crate::session) async fn prepare_till_read(
         &mut self,
         kind: ReadKind,
@@ -102,7 +98,10 @@ impl Session {
         if self.transaction.cut.is_none() {
             self.pin_cuts();
             match store.choose_read_cut().await {
-                Ok(cut) => self.record_read(cut, Vec::new(), Default::default()),
+                Ok((cut, position)) => {
+                    self.scope.store.read_position = Some(position);
+                    self.record_read(cut, Vec::new(), Default::default())
+                }
                 Err(_) if kind == ReadKind::BeforeWrite => {}
                 Err(error) => return Err(error),
             }
@@ -110,11 +109,52 @@ impl Session {
         Ok(())
     }
 
+    /// At a store node, fails if `plan` edits a table without a primary key, or if the transaction cannot read
+    /// the local copy for that. The edit would otherwise take each row for absent.
+    pub(in crate::session) async fn prepare_till_statement(
+        &mut self,
+        plan: &PlanKind,
+    ) -> SqlResult<()> {
+        let table = match plan {
+            PlanKind::Insert(insert)
+                if matches!(insert.on_conflict, Some(ConflictAction::DoUpdate(_))) =>
+            {
+                &insert.table
+            }
+            PlanKind::CopyIn(copy) if copy.updates_existing_rows() => &copy.mapping.table,
+            PlanKind::Modify(modify) => &modify.table,
+            _ => return Ok(()),
+        };
+        let published =
+            self.node.store.as_ref().and_then(|store| store.find_published_table(table.schema.id));
+        published.map_or(Ok(()), |published| published.check_is_editable())?;
+        if self.scope.store.read_position.is_none() {
+            self.transaction.cut = None;
+        }
+        Box::pin(self.refresh_token(ReadKind::KeyLookup, std::slice::from_ref(table))).await
+    }
+
+    /// At a store node, fails with SQLSTATE 0A000 if `body` changes a primary key.
+    pub(in crate::session) fn check_till_writes(&self, body: &MutationBody) -> SqlResult<()> {
+        let is_key_change =
+            |operation: &Operation| matches!(operation, Operation::ChangeKey { .. });
+        match body {
+            MutationBody::Operations(operations)
+                if self.node.store.is_some() && operations.iter().any(is_key_change) =>
+            {
+                Err(build_store_error("an UPDATE of a primary key")
+                    .with_hint("Delete the row, and insert it with its new key."))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Appends `mutations` to the outbox of `store`, and returns once they are durable.
     pub(in crate::session) async fn commit_at_store(
         &mut self,
         store: Arc<Store>,
         mutations: Vec<Mutation>,
+        read_position: Option<ReadPosition>,
     ) -> SqlResult<()> {
         let measure_mutation = |mutation: &Mutation| match &mutation.body {
             MutationBody::Operations(operations) => measure_operations(operations),
@@ -123,7 +163,8 @@ impl Session {
         let (shared_store, byte_count) =
             (store.clone(), mutations.iter().map(measure_mutation).sum());
         let convert = move || build_transaction(&shared_store, mutations);
-        let transaction = self.node.run_conversion(byte_count, convert).await?;
+        let mut transaction = self.node.run_conversion(byte_count, convert).await?;
+        transaction.read_position = read_position.unwrap_or_default();
         store.commit_transaction(transaction).await
     }
 
@@ -151,44 +192,46 @@ fn build_transaction(store: &Store, mutations: Vec<Mutation>) -> SqlResult<Trans
         let table = store.find_published_table(schema.id);
         let table =
             table.ok_or_else(|| SqlError::internal(format!("{} is not published", schema.name)))?;
-        let mut add_inserts = |operations| add_inserts(store, &table, &mut transaction, operations);
+        let mut add_operations = |operations: Vec<Operation>| {
+            check_store_column(store, &table, &schema, &operations)?;
+            transaction.add_operations(&table, &schema, &operations)
+        };
         match body {
-            MutationBody::Operations(operations) => add_inserts(operations)?,
+            MutationBody::Operations(operations) => add_operations(operations)?,
             MutationBody::Blocks(blocks) => blocks
                 .into_iter()
-                .try_for_each(|block| visit_block(&schema, block, &mut add_inserts))?,
+                .try_for_each(|block| visit_block(&schema, block, &mut add_operations))?,
         }
     }
     Ok(transaction)
 }
 
-fn add_inserts(
+/// Fails if one of `operations` on the copy of `table`, which has `schema`, gives a row to another store.
+fn check_store_column(
     store: &Store,
     table: &PublishedTable,
-    transaction: &mut Transaction,
-    operations: Vec<Operation>,
+    schema: &TableSchema,
+    operations: &[Operation],
 ) -> SqlResult<()> {
-    let mut rows = Vec::new();
-    for operation in &operations {
-        let (Operation::Insert { row }
-        | Operation::InsertNew { row }
-        | Operation::InsertIfAbsent { row }) = operation
-        else {
-            return Err(build_store_error("a write other than INSERT"));
+    let Some(column) = table.store_column else { return Ok(()) };
+    let id = Value::Integer(store.get_id().into());
+    for operation in operations {
+        let (action, values) = Action::split_operation(operation, schema)?;
+        let is_foreign = |assignment: &Assignment| {
+            assignment.column == schema.columns[column].id
+                && assignment.action.get_set_value() != Some(&id)
         };
-        if table
-            .store_column
-            .is_some_and(|column| row[column] != Value::Integer(store.get_id().into()))
+        if action.has_row() && values[column] != id
+            || action.get_assignments().unwrap_or_default().iter().any(is_foreign)
         {
             return Err(table.build_filter_error(store.get_id()));
         }
-        rows.push(&row[..]);
     }
-    transaction.add_rows(table, rows)
+    Ok(())
 }
 
 fn build_store_error(feature: &str) -> SqlError {
     SqlError::unsupported(format_args!("at a store, {feature}")).with_hint(
-        "A store takes INSERT, COPY, and queries of the schema local. Connect to the cluster.",
+        "A store takes INSERT, COPY, UPDATE, DELETE, and queries of the schema local. Connect to the cluster.",
     )
 }

@@ -4,36 +4,55 @@
 //! transactions are isolated. Only an error that a transaction causes rejects it. Any other fails the batch,
 //! which the store then sends again.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use bytes::Bytes;
 use itertools::Itertools;
-use rumordb_catalog::{CatalogTable, Privilege, SchemaPrivilege};
-use rumordb_sql::{format_value, quote_identifier};
-use rumordb_store::transaction::{Insert, InsertTarget, TextRow, Transaction, parse_value};
+use rumordb_sql::quote_identifier;
+use rumordb_store::message::BootId;
+use rumordb_store::transaction::{
+    Transaction, Write, WriteKind, WriteTarget, WrittenRow, parse_value,
+};
 use rumordb_transaction::Reservation;
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
+use rumordb_types::{Operation, SqlError, SqlResult, SqlState, Stamp, StoreBoot, Value};
 
+use super::commit_groups::Entry;
+use super::edits::{TargetConverter, build_operations};
 use super::publication::{Filter, Publication, join_conditions, list_published_columns};
 use crate::parser;
 use crate::parser::syntax::quote_relation_name;
 use crate::plan::ColumnMapping;
+use crate::plan::check::plan_conditions;
 use crate::plan::query::format_input_reference;
 use crate::principal::Principal;
 use crate::session::Session;
 use crate::session::bulk::measure_batch;
+use crate::session::table_copy::measure_encoding;
 use crate::values::{
     Row, build_batch, check_column_value, describe_columns, list_visible_columns, read_rows,
 };
 
 /// The values that are parsed at once.
 const VALUES_PER_BATCH: usize = 64 << 10;
+/// The memory of an operation and its stamp apart from the row, in the size of a value.
+const VALUES_PER_STAMP: usize = 8;
 
-/// Complete and valid rows of one table.
-pub(super) struct TableRows {
-    pub table: Arc<CatalogTable>,
+/// The writes of some transactions.
+#[derive(Default)]
+pub(super) struct ValidWrites {
+    /// By the index of their table in the publication.
+    pub tables: BTreeMap<usize, TableWrites>,
+    pub rejections: Vec<Rejection>,
+}
+
+/// The writes to one table. One of the fields is empty.
+#[derive(Default)]
+pub(super) struct TableWrites {
+    /// The inserted rows of a table that the store may not edit.
     pub batches: Vec<RecordBatch>,
+    /// The stamped operations on any other.
+    pub operations: Vec<Operation>,
 }
 
 /// A row of `system.store_rejections`.
@@ -50,116 +69,178 @@ pub(super) struct Validator {
     pub principal: Principal,
     pub store_id: i32,
     pub publication: Arc<Publication>,
+    pub boot_id: BootId,
+    pub earlier_boots: Vec<(BootId, u64)>,
+    /// The commit will depend on the replicated entries of the boot up to this sequence.
+    pub replicated_sequence: u64,
 }
 
-/// How the columns of an [`InsertTarget`] map to those of a table.
-struct Resolution {
+/// How the columns of an [`WriteTarget`] map to those of a table.
+pub(super) struct Resolution {
     /// The index in the publication.
-    table_index: usize,
+    pub table_index: usize,
     /// The index in the target and the index in the table of each column that exists.
-    columns: Vec<(usize, usize)>,
+    pub columns: Vec<(usize, usize)>,
     /// The indices in the target of the dropped columns.
     dropped_columns: Vec<usize>,
 }
 
 impl Validator {
-    /// Returns the rows of the valid `entries`, and the others' rejections.
+    /// Returns the writes of the valid `entries`, and the others' rejections.
     pub async fn validate_entries(
         &self,
         session: &mut Session,
-        entries: Vec<(u64, Bytes)>,
-    ) -> SqlResult<(Vec<TableRows>, Vec<Rejection>)> {
-        let (mut transactions, mut rejections) = (Vec::new(), Vec::new());
-        for (sequence, entry) in entries {
-            let (node, shared_entry) = (&session.node, entry.clone());
-            let decode = move || Ok(Transaction::decode_entry(&shared_entry));
-            match node.run_conversion(entry.len(), decode).await? {
-                Ok(transaction) => transactions.push((sequence, Arc::new(transaction))),
-                Err(error) => {
-                    let bytes = format_value(ColumnType::Bytea, &Value::Bytes(entry.into()));
-                    let statements = format!("-- {bytes}\n");
-                    rejections.push(Rejection { sequence, error, is_applied: false, statements });
-                }
-            }
-            tokio::task::coop::consume_budget().await;
-        }
-        let (mut tables, mut groups) = (Vec::<TableRows>::new(), vec![&transactions[..]]);
+        entries: &[Entry],
+    ) -> SqlResult<ValidWrites> {
+        let (mut writes, mut groups) = (ValidWrites::default(), vec![entries]);
         while let Some(group) = groups.pop() {
-            match (self.validate_group(session, group).await, group) {
-                (Ok((group_tables, omissions)), _) => {
-                    rejections.extend(omissions);
-                    for rows in group_tables {
-                        match tables.iter_mut().find(|known| Arc::ptr_eq(&known.table, &rows.table))
-                        {
-                            Some(known) => known.batches.extend(rows.batches),
-                            None => tables.push(rows),
-                        }
+            match (self.validate_group(session, group, &writes).await, group) {
+                (Ok(ValidWrites { tables, rejections }), _) => {
+                    writes.rejections.extend(rejections);
+                    for (index, TableWrites { batches, operations }) in tables {
+                        let table = writes.tables.entry(index).or_default();
+                        table.batches.extend(batches);
+                        table.operations.extend(operations);
                     }
                 }
                 (Err(error), _) if !is_caused_by_transaction(&error) => return Err(error),
-                (Err(error), [(sequence, transaction)]) => {
-                    rejections.push(self.build_rejection(*sequence, transaction, error, false))
-                }
+                (Err(error), [(sequence, transaction)]) => writes
+                    .rejections
+                    .push(self.build_rejection(*sequence, transaction, error, false)),
                 (Err(_), _) => groups.extend(group.chunks(group.len().div_ceil(2)).rev()),
             }
             tokio::task::yield_now().await;
         }
-        Ok((tables, rejections))
+        Ok(writes)
     }
 
-    /// Fails unless the store may insert into the table with `index` in the publication.
-    pub fn check_privileges(&self, index: usize) -> SqlResult<()> {
-        let (table, principal) = (&self.publication.sources[index], &self.principal);
-        let access = self.publication.catalog.get_access_control();
-        let privilege =
-            if !principal.has_schema_privilege(access, table.schema_id, SchemaPrivilege::Usage) {
-                "USAGE on its schema"
-            } else if !principal.has_privilege(access, table, Privilege::Insert) {
-                "INSERT"
-            } else {
-                return Ok(());
-            };
-        let (name, id) = (&table.name, self.store_id);
-        let message =
-            format!("permission denied for table {name}: role \"store_{id}\" lacks {privilege}");
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
-    }
-
-    /// Returns the rows of all transactions of `group`, and a record of those with values for dropped columns.
+    /// Returns the writes of all transactions of `group`, which follow `earlier`, and a record of those with
+    /// values for dropped columns.
     async fn validate_group(
         &self,
         session: &mut Session,
-        group: &[(u64, Arc<Transaction>)],
-    ) -> SqlResult<(Vec<TableRows>, Vec<Rejection>)> {
-        let inserts = group.iter().flat_map(|(_, transaction)| &transaction.inserts);
-        let targets = inserts.map(|insert| &insert.target).unique().collect_vec();
-        let (mut tables, mut omissions) = (Vec::new(), Vec::new());
-        for target in targets {
-            let resolution = self.resolve_target(target)?;
-            for (sequence, transaction) in
-                group.iter().filter(|_| !resolution.dropped_columns.is_empty())
-            {
-                let Some(name) = find_dropped_value(transaction, target, &resolution) else {
-                    continue;
-                };
-                let message =
-                    format!("column \"{name}\" of table {} was dropped", target.table_name);
-                let error = SqlError::new(SqlState::UNDEFINED_COLUMN, message);
-                omissions.push(self.build_rejection(*sequence, transaction, error, true));
+        group: &[Entry],
+        earlier: &ValidWrites,
+    ) -> SqlResult<ValidWrites> {
+        let writes = group.iter().flat_map(|(_, transaction)| &transaction.writes);
+        let (mut valid, mut converters) = (ValidWrites::default(), HashMap::new());
+        let mut reservation = Reservation::default();
+        let mut byte_count = 0;
+        for target in writes.clone().map(|write| &write.target).unique().collect_vec() {
+            let kinds =
+                writes.clone().filter(|write| write.target == *target).map(|write| write.kind);
+            let kinds = kinds.unique().collect_vec();
+            let resolution = self.resolve_target(target, &kinds)?;
+            valid.rejections.extend(self.list_omissions(group, target, &resolution));
+            let index = resolution.table_index;
+            let batches = match kinds.iter().any(|kind| kind.has_row()) {
+                true => self.convert_rows(session, group, target, &resolution).await?,
+                false => Vec::new(),
+            };
+            if !self.publication.is_editable(&self.principal, index) {
+                valid.tables.entry(index).or_default().batches.extend(batches);
+                continue;
             }
-            tables.push(self.convert_inserts(session, group, target, resolution).await?);
+            let row_counts = batches
+                .iter()
+                .map(|batch| batch.num_rows() * (batch.num_columns() + VALUES_PER_STAMP));
+            byte_count += row_counts.sum::<usize>() * size_of::<Value>();
+            reservation.resize_buffer(&*session.node, byte_count)?;
+            converters
+                .insert(target.clone(), self.build_converter(session, resolution, batches).await?);
         }
-        Ok((tables, omissions.into_iter().unique_by(|omission| omission.sequence).collect()))
+        valid.rejections =
+            valid.rejections.into_iter().unique_by(|omission| omission.sequence).collect();
+        let conditions: HashMap<_, _> = (converters.values())
+            .map(|converter| (converter.resolution.table_index, converter.conditions.clone()))
+            .collect();
+        let byte_count =
+            if converters.is_empty() { 0 } else { writes.map(Write::get_byte_count).sum() };
+        let entries = group.to_vec();
+        let convert = move || {
+            let tables = build_operations(&entries, converters)?;
+            Ok((tables.values().map(|operations| measure_encoding(operations)).sum(), tables))
+        };
+        let (size, tables): (usize, _) = session.node.run_conversion(byte_count, convert).await?;
+        // Stamps enlarge a transaction. One that no commit can hold must not block the later ones.
+        session.check_statement_fits_commit(size + size / 8)?;
+        for (index, mut operations) in tables {
+            let table = &self.publication.sources[index];
+            session.check_operations(&table.schema, &conditions[&index], &operations).await?;
+            session.check_row_growth(table, &operations).await?;
+            let earlier = earlier.tables.get(&index).map_or(&[][..], |table| &table.operations);
+            self.check_edited_rows(session, index, earlier, &mut operations).await?;
+            valid.tables.entry(index).or_default().operations = operations;
+        }
+        Ok(valid)
     }
 
-    fn resolve_target(&self, target: &InsertTarget) -> SqlResult<Resolution> {
+    /// Returns a record of each transaction of `group` that has a value for a dropped column of `target`.
+    fn list_omissions(
+        &self,
+        group: &[Entry],
+        target: &WriteTarget,
+        resolution: &Resolution,
+    ) -> Vec<Rejection> {
+        let entries = group.iter().filter(|_| !resolution.dropped_columns.is_empty());
+        let omissions = entries.filter_map(|(sequence, transaction)| {
+            let name = find_dropped_value(transaction, target, resolution)?;
+            let message = format!("column \"{name}\" of table {} was dropped", target.table_name);
+            let error = SqlError::new(SqlState::UNDEFINED_COLUMN, message);
+            Some(self.build_rejection(*sequence, transaction, error, true))
+        });
+        omissions.collect()
+    }
+
+    /// Returns the converter of a target whose inserts and upserts have the rows of `batches`.
+    async fn build_converter(
+        &self,
+        session: &mut Session,
+        resolution: Resolution,
+        batches: Vec<RecordBatch>,
+    ) -> SqlResult<TargetConverter> {
+        let index = resolution.table_index;
+        let (published, table) =
+            (&self.publication.tables[index], self.publication.sources[index].clone());
+        let stamp = Stamp {
+            boot: StoreBoot { store_id: self.store_id, boot_id: self.boot_id },
+            sequence: 0,
+            replicated_sequence: self.replicated_sequence,
+            read_sequence: 0,
+            earlier_boots: self.earlier_boots.clone(),
+            store_column: published.store_column.map(|column| published.columns[column].0),
+        };
+        let build_converter = move || {
+            let rows = batches.iter().map(|batch| read_rows(batch.columns())).flatten_ok();
+            let rows = rows.collect::<SqlResult<Vec<_>>>()?.into_iter();
+            let conditions = plan_conditions(&table)?.into();
+            Ok(TargetConverter { table, conditions, resolution, rows, stamp })
+        };
+        session.node.run_planning(build_converter).await
+    }
+
+    /// Fails unless the store may do all `kinds` of writes to `target`.
+    fn resolve_target(&self, target: &WriteTarget, kinds: &[WriteKind]) -> SqlResult<Resolution> {
         let name = &target.table_name;
         let table_index = self.publication.find_table(name).ok_or_else(|| {
             let message =
                 format!("table \"{name}\" is dropped, or is not in the store's publication");
             SqlError::new(SqlState::UNDEFINED_TABLE, message)
         })?;
-        self.check_privileges(table_index)?;
+        for &kind in kinds {
+            if kind != WriteKind::Insert {
+                self.publication.tables[table_index].check_is_editable()?;
+            }
+            if let Some(privilege) =
+                self.publication.find_missing_privilege(&self.principal, table_index, kind)
+            {
+                let (name, id) = (&self.publication.sources[table_index].name, self.store_id);
+                let message = format!(
+                    "permission denied for table {name}: role \"store_{id}\" lacks {privilege}"
+                );
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
+        }
         let (published, table) =
             (&self.publication.tables[table_index], &self.publication.sources[table_index]);
         let indices = list_published_columns(table);
@@ -169,6 +250,9 @@ impl Validator {
                 Some(index) if columns.iter().all(|&(_, known)| known != index) => {
                     columns.push((source, index))
                 }
+                // `ADD PRIMARY KEY` has replaced the generated key, which is no value of the client.
+                None if column.is_hidden
+                    && published.columns.iter().all(|(_, other)| !other.is_hidden) => {}
                 None if table.has_dropped_column(column.id) => dropped_columns.push(source),
                 None if published.is_copy_of(target) => {
                     let message = format!(
@@ -192,34 +276,34 @@ impl Validator {
         Ok(Resolution { table_index, columns, dropped_columns })
     }
 
-    /// Parses, completes and checks the rows of `group` for `target`.
-    async fn convert_inserts(
+    /// Parses, completes and checks the rows that `group` inserts or upserts into `target`.
+    async fn convert_rows(
         &self,
         session: &mut Session,
-        group: &[(u64, Arc<Transaction>)],
-        target: &InsertTarget,
-        Resolution { table_index, columns, .. }: Resolution,
-    ) -> SqlResult<TableRows> {
+        group: &[Entry],
+        target: &WriteTarget,
+        resolution: &Resolution,
+    ) -> SqlResult<Vec<RecordBatch>> {
+        let (table_index, columns) = (resolution.table_index, resolution.columns.clone());
         let table = self.publication.sources[table_index].clone();
-        let (shared_table, targets) =
-            (table.clone(), columns.iter().map(|column| column.1).collect());
-        let build_mapping = move || ColumnMapping::build(&shared_table, targets).map(Arc::new);
+        let targets = columns.iter().map(|column| column.1).collect();
+        let build_mapping = move || ColumnMapping::build(&table, targets).map(Arc::new);
         let mapping = session.node.run_planning(build_mapping).await?;
         let transactions = group.iter().map(|(_, transaction)| transaction.clone()).collect_vec();
-        let byte_count = iter_inserts(&transactions, target).map(Insert::get_byte_count).sum();
+        let byte_count = iter_writes(&transactions, target).map(Write::get_byte_count).sum();
         let (shared_mapping, target) = (mapping.clone(), target.clone());
         let parse_batches = move || {
             let schema = &shared_mapping.table.schema;
-            let parse_row = |texts: TextRow| -> SqlResult<Row> {
+            let parse_row = |row: WrittenRow| -> SqlResult<Row> {
                 let values = columns.iter().map(|&(source, column)| {
-                    let value = parse_value(schema.columns[column].column_type, texts[source]);
+                    let value = parse_value(schema.columns[column].column_type, row.values[source]);
                     check_column_value(schema, column, value)
                 });
                 values.collect()
             };
             let result_columns = describe_columns(schema, &shared_mapping.targets);
-            let rows =
-                iter_inserts(&transactions, &target).flat_map(Insert::iter_rows).map(parse_row);
+            let writes = iter_writes(&transactions, &target).filter(|write| write.kind.has_row());
+            let rows = writes.flat_map(Write::iter_rows).map(parse_row);
             let chunks = rows.chunks(VALUES_PER_BATCH.div_ceil(schema.columns.len()));
             let build_chunk =
                 |rows| build_batch(&result_columns, &Itertools::try_collect::<_, Vec<_>, _>(rows)?);
@@ -236,11 +320,11 @@ impl Validator {
             self.check_filter(session, table_index, &batch).await?;
             batches.push(batch);
         }
-        Ok(TableRows { table, batches })
+        Ok(batches)
     }
 
     /// Checks that all rows of `batch`, which has the columns of the table with `index`, are the store's.
-    async fn check_filter(
+    pub(super) async fn check_filter(
         &self,
         session: &mut Session,
         index: usize,
@@ -302,24 +386,27 @@ impl Validator {
     }
 }
 
-fn iter_inserts<'a>(
+fn iter_writes<'a>(
     transactions: &'a [Arc<Transaction>],
-    target: &'a InsertTarget,
-) -> impl Iterator<Item = &'a Insert> {
-    let inserts = transactions.iter().flat_map(|transaction| &transaction.inserts);
-    inserts.filter(move |insert| insert.target == *target)
+    target: &'a WriteTarget,
+) -> impl Iterator<Item = &'a Write> {
+    let writes = transactions.iter().flat_map(|transaction| &transaction.writes);
+    writes.filter(move |write| write.target == *target)
 }
 
 /// Returns the name of a dropped column of `target` for which `transaction` has a value.
 fn find_dropped_value<'a>(
     transaction: &Arc<Transaction>,
-    target: &'a InsertTarget,
+    target: &'a WriteTarget,
     resolution: &Resolution,
 ) -> Option<&'a str> {
     let mut rows =
-        iter_inserts(std::slice::from_ref(transaction), target).flat_map(Insert::iter_rows);
-    let column = rows
-        .find_map(|row| resolution.dropped_columns.iter().find(|&&column| row[column].is_some()))?;
+        iter_writes(std::slice::from_ref(transaction), target).flat_map(Write::iter_rows);
+    let column = rows.find_map(|row| {
+        resolution.dropped_columns.iter().find(|&&column| {
+            row.values[column].is_some() || row.iter_actions().any(|(other, _)| other == column)
+        })
+    })?;
     Some(&target.columns[*column].name)
 }
 

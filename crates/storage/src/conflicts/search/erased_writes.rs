@@ -210,22 +210,22 @@ impl UnseenWrites<'_> {
         };
         visit_histories(table, batch, |operation, _| {
             let (index, provenance) = (operation.key_index, &operation.provenance);
-            if search.is_erased(operation) {
+            if search.is_erased(operation) || matches!(provenance.action, Action::Stamp(_)) {
                 return Ok(());
             }
             let (id, position) =
                 (numberings[index].assign_id(provenance), provenance.get_position());
-            let Some((_, deletion, _)) =
-                deletions.find_last_position(index).filter(|&last| position < last)
-            else {
-                return Ok(());
-            };
-            if provenance.action.is_deletion()
+            if deletions.find_last_position(index) <= Some(position)
+                || provenance.action.is_deletion()
                 || !search.cut.contains_commit(provenance.commit.id)
                 || deletions.is_erased(index, provenance, position)
             {
                 return Ok(());
             }
+            let Some(deletion) = deletions.find_erasing_deletion(index, position) else {
+                report.table_names.insert(search.renamed_schema.name.clone());
+                return Ok(());
+            };
             report.add_unseen_write(deletion);
             if named_commits[index].contains_operation(provenance) {
                 let size = CONFLICT_BYTE_COUNT

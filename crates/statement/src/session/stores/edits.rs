@@ -1,0 +1,253 @@
+//! The operations on a table that a store may edit.
+//!
+//! An edit must not apply twice, and neither must an insert that an edit can follow. So each transaction's
+//! operations on a key of such a table follow a [`Stamp`]. A table that the store can only insert into has
+//! none, because equal inserts count once anyway.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_catalog::CatalogTable;
+use rumordb_store::transaction::{Write, WriteKind, WriteTarget, WrittenRow, parse_value};
+use rumordb_transaction::{RowReservation, apply_operation};
+use rumordb_types::{Assignment, Operation, SqlError, SqlResult, SqlState, Stamp, Value};
+
+use super::commit_groups::Entry;
+use super::publication::{Filter, LOOKUP_TIMEOUT, list_published_columns};
+use super::validation::{Resolution, Validator};
+use crate::plan::check::{Condition, compute_increment_bounds};
+use crate::session::Session;
+use crate::values::{Row, build_batch, check_column_value, describe_columns, format_value};
+
+/// The rows whose filter is evaluated at once.
+const ROWS_PER_CHECK: usize = 8192;
+
+/// Converts the writes to one [`WriteTarget`].
+pub(super) struct TargetConverter {
+    pub table: Arc<CatalogTable>,
+    pub conditions: Arc<Vec<Condition>>,
+    pub resolution: Resolution,
+    /// The complete rows of the inserts and upserts, in their order.
+    pub rows: std::vec::IntoIter<Row>,
+    /// The stamp of all operations, without what depends on their transaction.
+    pub stamp: Stamp,
+}
+
+/// Returns the operations of `entries` on the targets of `converters`, by the index of their table.
+pub(super) fn build_operations(
+    entries: &[Entry],
+    mut converters: HashMap<WriteTarget, TargetConverter>,
+) -> SqlResult<HashMap<usize, Vec<Operation>>> {
+    let mut tables = HashMap::<_, Vec<_>>::new();
+    for (sequence, transaction) in entries {
+        for write in &transaction.writes {
+            let Some(converter) = converters.get_mut(&write.target) else { continue };
+            let key_sources = converter.find_key_sources(write)?;
+            let operations =
+                write.iter_rows().map(|row| converter.convert_row(write.kind, &key_sources, &row));
+            let operations: Vec<_> = operations.try_collect()?;
+            let stamp = Arc::new(Stamp {
+                sequence: *sequence,
+                read_sequence: transaction.read_position.sequence,
+                ..converter.stamp.clone()
+            });
+            let output = tables.entry(converter.resolution.table_index).or_default();
+            output.push((stamp, converter.table.clone(), operations));
+        }
+    }
+    Ok(tables.into_iter().map(|(index, writes)| (index, add_stamps(writes))).collect())
+}
+
+/// Concatenates the operations of `writes`. Each key gets the stamp of a transaction once.
+fn add_stamps(writes: Vec<(Arc<Stamp>, Arc<CatalogTable>, Vec<Operation>)>) -> Vec<Operation> {
+    let (mut output, mut stamped_keys, mut sequence) = (Vec::new(), HashSet::new(), 0);
+    for (stamp, table, operations) in writes {
+        if std::mem::replace(&mut sequence, stamp.sequence) != stamp.sequence {
+            stamped_keys = HashSet::new();
+        }
+        for key in operations.iter().map(|operation| extract_key(&table, operation)) {
+            if stamped_keys.insert(key.clone()) {
+                output.push(Operation::Stamp { key, stamp: stamp.clone() });
+            }
+        }
+        output.extend(operations);
+    }
+    output
+}
+
+impl TargetConverter {
+    /// Returns the index in the target of each column of the primary key. Fails if an edit has another key.
+    fn find_key_sources(&self, write: &Write) -> SqlResult<Vec<usize>> {
+        let (columns, primary_key) = (&self.resolution.columns, &self.table.schema.primary_key);
+        let sources = primary_key.iter().filter_map(|&index| {
+            let (source, _) = columns.iter().find(|(_, other)| *other == index)?;
+            write.key_columns.contains(source).then_some(*source)
+        });
+        let sources = sources.collect_vec();
+        if write.kind == WriteKind::Insert
+            || sources.len() == primary_key.len() && sources.len() == write.key_columns.len()
+        {
+            return Ok(sources);
+        }
+        let message = format!("the primary key of relation \"{}\" has changed", self.table.name);
+        Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
+    }
+
+    fn convert_row(
+        &mut self,
+        kind: WriteKind,
+        key_sources: &[usize],
+        written: &WrittenRow,
+    ) -> SqlResult<Operation> {
+        let schema = &self.table.schema;
+        let parse_key_value = |(&source, &index): (&usize, &usize)| {
+            let value = parse_value(schema.columns[index].column_type, written.values[source]);
+            check_column_value(schema, index, value)
+        };
+        let values = match kind.has_row() {
+            true => self
+                .rows
+                .next()
+                .ok_or_else(|| SqlError::internal("a write has no converted row"))?,
+            false => {
+                key_sources.iter().zip(&schema.primary_key).map(parse_key_value).try_collect()?
+            }
+        };
+        let assignments = self.convert_assignments(written)?;
+        Ok(match kind {
+            WriteKind::Insert => Operation::InsertNew { row: values },
+            WriteKind::Upsert => {
+                let columns = &self.resolution.columns;
+                let is_supplied = |index| {
+                    columns
+                        .iter()
+                        .any(|&(source, other)| other == index && !written.edits[source].is_default)
+                };
+                let defaults = (0..schema.columns.len()).filter(|&index| !is_supplied(index));
+                let defaults = defaults.map(|index| schema.columns[index].id).collect();
+                Operation::Upsert { row: values, assignments, branch: written.branch, defaults }
+            }
+            WriteKind::Update => Operation::Update { key: values, assignments },
+            WriteKind::Delete => Operation::Delete { key: values },
+        })
+    }
+
+    /// Returns the assignments of `written` without those of dropped columns.
+    fn convert_assignments(&self, written: &WrittenRow) -> SqlResult<Vec<Assignment>> {
+        let (schema, mut assignments, mut indices) = (&self.table.schema, Vec::new(), Vec::new());
+        for (source, action) in written.iter_actions() {
+            let found = self.resolution.columns.iter().find(|(other, _)| *other == source);
+            let Some(&(_, index)) = found else { continue };
+            let column = &schema.columns[index];
+            if schema.primary_key.contains(&index) {
+                return Err(SqlError::unsupported("at a store, an UPDATE of a primary key"));
+            }
+            let bounds = match action.is_increment() {
+                true => compute_increment_bounds(&self.conditions, index, &column.name)?,
+                false => None,
+            };
+            let action = action.parse_action(column.column_type, bounds.map(Arc::new));
+            check_column_value(
+                schema,
+                index,
+                action.clone().map(|action| action.get_operand().clone()),
+            )?;
+            assignments.push(Assignment { column: column.id, action: action? });
+            indices.push(index);
+        }
+        // See `plan::check`. The store has written all these columns, unless the constraint is newer.
+        let is_partly_assigned = |condition: &&Condition| {
+            let columns =
+                condition.columns.iter().filter(|index| !schema.primary_key.contains(index));
+            !columns.map(|index| indices.contains(index)).all_equal()
+        };
+        let Some(condition) = self.conditions.iter().find(is_partly_assigned) else {
+            return Ok(assignments);
+        };
+        let message = format!(
+            "the update of relation \"{}\" assigns only some columns of check constraint \"{}\"",
+            schema.name, condition.constraint_name
+        );
+        Err(SqlError::new(SqlState::CHECK_VIOLATION, message))
+    }
+}
+
+impl Validator {
+    /// Checks that the filter of the table with `index` selects each row that `operations` edit, before and
+    /// after the edit. They follow `earlier_operations` of the same commit.
+    ///
+    /// A deletion that finds no row is removed, because it could hit a row that is not yet visible here.
+    pub(super) async fn check_edited_rows(
+        &self,
+        session: &mut Session,
+        index: usize,
+        earlier_operations: &[Operation],
+        operations: &mut Vec<Operation>,
+    ) -> SqlResult<()> {
+        let (published, table) =
+            (&self.publication.tables[index], &self.publication.sources[index]);
+        let (schema, text) = (&table.schema, published.filter.clone());
+        let edits = operations.iter().filter(|operation| is_edit(operation));
+        let keys = edits.map(|operation| extract_key(table, operation)).unique().collect_vec();
+        if keys.is_empty() || text.is_none() {
+            return Ok(());
+        }
+        let filter = session.node.run_planning(move || Filter::parse(text.as_deref(), "0")).await?;
+        let store_column =
+            published.store_column.map(|column| list_published_columns(table)[column]);
+        let key_position =
+            schema.primary_key.iter().position(|&column| Some(column) == store_column);
+        if let Some(position) = key_position
+            && keys.iter().any(|key| key[position] != Value::Integer(self.store_id.into()))
+        {
+            return Err(published.build_filter_error(self.store_id));
+        }
+        if filter.row_conditions.is_empty()
+            && (key_position.is_some() || filter.store_condition.is_none())
+        {
+            return Ok(());
+        }
+        let (node, reservation) = (session.node.clone(), RowReservation::default());
+        session.join_token(&table.creation);
+        let read_plan = node.replication.choose_cut(&session.token).await?;
+        let reserve_row = |_: &Row, row: &mut Row| reservation.add_row(&*node, row);
+        let executor = node.engine.get_executor();
+        let rows =
+            executor.read_rows(schema, &keys, &read_plan, LOOKUP_TIMEOUT, &reserve_row).await?;
+        let mut rows: HashMap<_, _> = keys.into_iter().zip(rows).collect();
+        let mut apply_to_row = |operation: &Operation| {
+            let row = rows.get_mut(&extract_key(table, operation))?;
+            let new_row = apply_operation(schema, row.clone(), operation, format_value);
+            // A failed increment changes nothing, and is a conflict.
+            let old_row = std::mem::replace(row, new_row.unwrap_or_else(|_| row.clone()));
+            Some([old_row, row.clone()])
+        };
+        earlier_operations.iter().for_each(|operation| drop(apply_to_row(operation)));
+        let mut checked_rows = Vec::new();
+        operations.retain(|operation| {
+            let Some(versions) = apply_to_row(operation).filter(|_| is_edit(operation)) else {
+                return true;
+            };
+            let is_kept = versions[0].is_some() || !matches!(operation, Operation::Delete { .. });
+            checked_rows.extend(versions.into_iter().flatten());
+            is_kept
+        });
+        let columns = describe_columns(schema, &Vec::from_iter(0..schema.columns.len()));
+        for rows in checked_rows.chunks(ROWS_PER_CHECK) {
+            self.check_filter(session, index, &build_batch(&columns, rows)?).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_edit(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Upsert { .. } | Operation::Update { .. } | Operation::Delete { .. }
+    )
+}
+
+fn extract_key(table: &CatalogTable, operation: &Operation) -> Row {
+    operation.iter_key(&table.schema).cloned().collect()
+}

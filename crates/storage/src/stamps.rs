@@ -1,0 +1,122 @@
+//! What the replay of one key remembers of its [`Stamp`]s.
+//!
+//! The first copy of a store's transaction in replay order applies, and each later one is skipped. A
+//! high-water mark would not do: a transaction whose commit has become void is sent again, after later ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rumordb_types::{CommitId, Stamp, StoreBoot, TableSchema, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::operation::Row;
+
+/// The stamps of a key after a prefix of its operations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyStamps {
+    boots: BTreeMap<StoreBoot, AppliedSequences>,
+    /// The stamped commits that the key's state names, each with its last applied transaction.
+    commits: BTreeMap<CommitId, (StoreBoot, u64)>,
+    /// All operations of a commit on a key are resolved together, so this need not be stored.
+    #[serde(skip)]
+    current: Option<CurrentStamp>,
+}
+
+/// The transactions of one boot that the key has had, or that cannot come for the first time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct AppliedSequences {
+    replicated_sequence: u64,
+    /// The higher ones, in ascending order.
+    later_sequences: Vec<u64>,
+}
+
+#[derive(Clone, Debug)]
+struct CurrentStamp {
+    commit: CommitId,
+    stamp: Arc<Stamp>,
+    is_repeated: bool,
+}
+
+impl AppliedSequences {
+    /// Adds `stamp`, and returns whether its transaction is new.
+    fn add_stamp(&mut self, stamp: &Stamp) -> bool {
+        let sequences = &mut self.later_sequences;
+        let index = sequences.binary_search(&stamp.sequence).err();
+        let index = index.filter(|_| stamp.sequence > self.replicated_sequence);
+        index.inspect(|&index| sequences.insert(index, stamp.sequence));
+        self.replicated_sequence = self.replicated_sequence.max(stamp.replicated_sequence);
+        sequences.drain(..sequences.partition_point(|&other| other <= self.replicated_sequence));
+        index.is_some()
+    }
+}
+
+impl KeyStamps {
+    /// Adds the next `stamp` of the key, which `commit` has written. `named_commits` are those in its state.
+    pub fn add_stamp(&mut self, commit: CommitId, stamp: &Arc<Stamp>, named_commits: &[CommitId]) {
+        let is_repeated = !self.boots.entry(stamp.boot).or_default().add_stamp(stamp);
+        self.commits.retain(|other, _| named_commits.contains(other));
+        self.commits.extend((!is_repeated).then_some((commit, (stamp.boot, stamp.sequence))));
+        self.current = Some(CurrentStamp { commit, stamp: stamp.clone(), is_repeated });
+    }
+
+    /// Returns whether the next operation of `commit` belongs to a second copy of its transaction.
+    pub fn is_repeated(&self, commit: CommitId) -> bool {
+        self.get_current(commit).is_some_and(|current| current.is_repeated)
+    }
+
+    /// Returns whether the next operation of `commit` has seen `other` at its store, before the cluster had it.
+    pub fn has_seen_at_store(&self, commit: CommitId, other: CommitId) -> bool {
+        self.compare_transactions(commit, other, Stamp::has_seen_transaction)
+    }
+
+    /// Returns whether each transaction that has seen the next operation of `commit` has seen `other` too.
+    pub fn follows_at_store(&self, commit: CommitId, other: CommitId) -> bool {
+        self.compare_transactions(commit, other, Stamp::follows_transaction)
+    }
+
+    /// Replaces the store's earlier commits of the same origin among the `writers` of a column by `commit`, whose next operation
+    /// increments it. Otherwise they would displace a write that the store has not seen. The last one stays if
+    /// that operation has not seen it.
+    pub fn merge_writers(&self, commit: CommitId, writers: &mut Vec<CommitId>) {
+        let is_own = |writer: CommitId| {
+            writer != commit
+                && writer.origin == commit.origin
+                && self.follows_at_store(commit, writer)
+        };
+        let own_writers = writers.iter().copied().filter(|&writer| is_own(writer));
+        let last = own_writers.max_by_key(|writer| self.commits[writer].1);
+        let unseen = last.filter(|&writer| !self.has_seen_at_store(commit, writer));
+        writers.retain(|&writer| !is_own(writer) || Some(writer) == unseen);
+        // A second commit of the store must not displace another writer either.
+        let is_same_store =
+            |stamp: &Stamp, boot: StoreBoot, _| stamp.boot.store_id == boot.store_id;
+        let has_own_writer =
+            writers.iter().any(|&writer| self.compare_transactions(commit, writer, is_same_store));
+        if has_own_writer && !writers.contains(&commit) {
+            writers.push(commit);
+        }
+    }
+
+    /// Returns whether `row` belongs to another store than the next operation of `commit`.
+    pub fn is_foreign_row(&self, commit: CommitId, schema: &TableSchema, row: &Row) -> bool {
+        self.get_current(commit).is_some_and(|CurrentStamp { stamp, .. }| {
+            let index = stamp.store_column.and_then(|column| schema.find_column_by_id(column));
+            index.is_some_and(|index| row[index] != Value::Integer(stamp.boot.store_id.into()))
+        })
+    }
+
+    fn get_current(&self, commit: CommitId) -> Option<&CurrentStamp> {
+        self.current.as_ref().filter(|current| current.commit == commit)
+    }
+
+    /// Applies `predicate` to the stamp of the next operation of `commit`, and the last transaction of `other`.
+    fn compare_transactions(
+        &self,
+        commit: CommitId,
+        other: CommitId,
+        predicate: fn(&Stamp, StoreBoot, u64) -> bool,
+    ) -> bool {
+        let pair = self.get_current(commit).zip(self.commits.get(&other));
+        pair.is_some_and(|(current, &(boot, sequence))| predicate(&current.stamp, boot, sequence))
+    }
+}

@@ -1,0 +1,462 @@
+//! Compares the replay of stamped operations with a model that applies each transaction of a store once.
+//!
+//! Gateways with different clocks and cuts commit overlapping ranges of the outboxes. Stores restart, also
+//! from an old disk, and other clients write the same keys. Replicas get the commits in any causal order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rand::prelude::{IndexedRandom, RngExt, SeedableRng, StdRng};
+use rumordb_storage::*;
+use rumordb_types::*;
+
+use crate::expiry::reclaim_space;
+use crate::random_histories::list_seeds;
+use crate::support::*;
+use crate::sweeps::plan_erasure;
+
+const GATEWAY_COUNT: u64 = 3;
+const KEY_COUNT: i64 = 3;
+const ERASURE_ORIGIN: u64 = 9;
+
+#[derive(Clone, Copy)]
+struct Scenario {
+    store_count: i32,
+    /// Whether other clients write, tills race and disks are restored.
+    has_concurrency: bool,
+    /// Whether a commit can lack earlier entries of its boot, as if those were void.
+    has_gaps: bool,
+    has_erasures: bool,
+}
+
+struct Transaction {
+    /// Absent for a client of the cluster.
+    stamp: Option<Stamp>,
+    operations: Vec<Operation>,
+    /// The earlier transactions of its store that it has read.
+    local_reads: BTreeSet<usize>,
+    read_cut: VersionVector,
+}
+
+#[derive(Clone, Default)]
+struct Store {
+    boot_id: i64,
+    inherited_sequence: u64,
+    cut: VersionVector,
+    /// The indices of its transactions. The sequence of each is its position plus 1.
+    outbox: Vec<usize>,
+}
+
+struct ModelCommit {
+    commit: Commit,
+    /// The commits that precede it in every cut.
+    closure: VersionVector,
+    transactions: Vec<usize>,
+}
+
+struct History {
+    schema: Arc<TableSchema>,
+    transactions: Vec<Transaction>,
+    commits: Vec<ModelCommit>,
+    /// The commits that each gateway has.
+    views: Vec<VersionVector>,
+}
+
+/// The result of the model at one cut.
+#[derive(Default)]
+struct Outcome {
+    rows: BTreeMap<i64, Row>,
+    /// The key and the kind of each write that overwrites a transaction which it has not read in any copy.
+    required_conflicts: Vec<(i64, String)>,
+}
+
+impl History {
+    fn generate(scenario: Scenario, random: &mut StdRng) -> Self {
+        let views = vec![VersionVector::default(); GATEWAY_COUNT as usize];
+        let schema = build_schema(build_definition("t"));
+        let mut history = Self { schema, transactions: Vec::new(), commits: Vec::new(), views };
+        let mut stores = vec![Store::default(); scenario.store_count as usize];
+        for step in 1..120 {
+            let (store_id, gateway) = (
+                random.random_range(0..scenario.store_count),
+                random.random_range(0..GATEWAY_COUNT),
+            );
+            let store = &mut stores[store_id as usize];
+            match random.random_range(0..20) {
+                0..8 => history.add_store_transaction(store_id, store, scenario, random),
+                8..15 => history.forward_entries(store, gateway, scenario, random),
+                15 => store.cut.join(&history.views[gateway as usize]),
+                16 => {
+                    let other = history.views.choose(random).unwrap().clone();
+                    history.views[gateway as usize].join(&other);
+                }
+                17 => {
+                    // A restored disk reuses the sequences of the entries that it lacks.
+                    let lost_count =
+                        if scenario.has_concurrency { random.random_range(0..3) } else { 0 };
+                    store.outbox.truncate(store.outbox.len().saturating_sub(lost_count));
+                    (store.boot_id, store.inherited_sequence) = (step, store.outbox.len() as u64);
+                }
+                _ if scenario.has_concurrency => {
+                    let (operations, local_reads) =
+                        (history.generate_operations(random), BTreeSet::new());
+                    let read_cut = history.views[gateway as usize].clone();
+                    history.transactions.push(Transaction {
+                        stamp: None,
+                        operations,
+                        local_reads,
+                        read_cut,
+                    });
+                    history.add_commit(gateway, vec![history.transactions.len() - 1], 0, random);
+                }
+                _ => {}
+            }
+        }
+        history
+    }
+
+    fn generate_operations(&self, random: &mut StdRng) -> Vec<Operation> {
+        let note = format!("note {}", self.transactions.len());
+        let assign = |index: usize, action| {
+            vec![Assignment { column: self.schema.columns[index].id, action }]
+        };
+        let generate_operation = |_| {
+            let (id, amount) = (random.random_range(0..KEY_COUNT), random.random_range(1..100));
+            let (key, row) = (vec![Value::Integer(id)], build_row(id, amount, &note));
+            let increment = assign(QUANTITY, AssignmentAction::Increment(Value::Integer(amount)));
+            let set = |index: usize| assign(index, AssignmentAction::Set(row[index].clone()));
+            match random.random_range(0..12) {
+                0..2 => Operation::InsertNew { row },
+                2 => Operation::Delete { key },
+                3 => Operation::Update { key, assignments: set(NOTE) },
+                4 => Operation::Update { key, assignments: set(QUANTITY) },
+                5..7 => {
+                    let (branch, defaults) = (UpsertBranch::Update, Default::default());
+                    Operation::Upsert { row, assignments: increment, branch, defaults }
+                }
+                _ => Operation::Update { key, assignments: increment },
+            }
+        };
+        (0..1 + self.transactions.len() % 3).map(generate_operation).collect()
+    }
+
+    fn add_store_transaction(
+        &mut self,
+        store_id: i32,
+        store: &mut Store,
+        scenario: Scenario,
+        random: &mut StdRng,
+    ) {
+        let length = store.outbox.len() as u64;
+        let has_race = scenario.has_concurrency
+            && length > store.inherited_sequence
+            && random.random_ratio(1, 8);
+        let read_sequence = length - u64::from(has_race);
+        let stamps = store.outbox[..store.inherited_sequence as usize]
+            .iter()
+            .flat_map(|&index| &self.transactions[index].stamp);
+        let last_sequences =
+            BTreeMap::from_iter(stamps.map(|stamp| (stamp.boot.boot_id, stamp.sequence)));
+        let earlier_boots = last_sequences.into_iter().collect();
+        let stamp = Stamp {
+            boot: StoreBoot { store_id, boot_id: store.boot_id },
+            sequence: length + 1,
+            replicated_sequence: 0,
+            read_sequence,
+            earlier_boots,
+            store_column: None,
+        };
+        self.transactions.push(Transaction {
+            stamp: Some(stamp),
+            operations: self.generate_operations(random),
+            local_reads: store.outbox[..read_sequence as usize].iter().copied().collect(),
+            read_cut: store.cut.clone(),
+        });
+        store.outbox.push(self.transactions.len() - 1);
+    }
+
+    /// Commits some entries of `store` at `gateway`, from the first that it lacks or from an earlier one.
+    fn forward_entries(
+        &mut self,
+        store: &Store,
+        gateway: u64,
+        scenario: Scenario,
+        random: &mut StdRng,
+    ) {
+        let view = &self.views[gateway as usize];
+        let held_count =
+            store.outbox.iter().take_while(|&&index| self.has_copy(view, index)).count();
+        let start = match random.random_range(0..6) {
+            0 => held_count.saturating_sub(3),
+            1 if scenario.has_gaps => held_count + 1,
+            _ => held_count,
+        };
+        let Some(&first) = store.outbox.get(start) else { return };
+        let first = &self.transactions[first];
+        let fits_commit = |&index: &usize| {
+            let (other, boot) = (&self.transactions[index], first.stamp.as_ref().unwrap().boot);
+            let stamp = other.stamp.as_ref().unwrap();
+            stamp.boot == boot
+                && other.read_cut == first.read_cut
+                && stamp.read_sequence + 1 == stamp.sequence
+        };
+        let later = store.outbox[start + 1..].iter().copied().take_while(fits_commit);
+        let indices = [store.outbox[start]]
+            .into_iter()
+            .chain(later)
+            .take(random.random_range(1..8))
+            .collect();
+        let replicated_sequence = random.random_range(0..=start.min(held_count)) as u64;
+        self.add_commit(gateway, indices, replicated_sequence, random);
+    }
+
+    fn add_commit(
+        &mut self,
+        gateway: u64,
+        transactions: Vec<usize>,
+        replicated_sequence: u64,
+        random: &mut StdRng,
+    ) {
+        let mut operations = Vec::new();
+        for Transaction { stamp, operations: writes, .. } in
+            transactions.iter().map(|&index| &self.transactions[index])
+        {
+            if let Some(stamp) = stamp {
+                let stamp = Arc::new(Stamp { replicated_sequence, ..stamp.clone() });
+                let keys =
+                    writes.iter().map(|write| write.iter_key(&self.schema).cloned().collect_vec());
+                operations.extend(
+                    keys.unique().map(|key| Operation::Stamp { key, stamp: stamp.clone() }),
+                );
+            }
+            operations.extend_from_slice(writes);
+        }
+        let (read_cut, view) =
+            (&self.transactions[transactions[0]].read_cut, &mut self.views[gateway as usize]);
+        view.join(read_cut);
+        let held = self.commits.iter().filter(|held| view.contains_commit(held.commit.id));
+        let timestamp = held.map(|held| held.commit.timestamp.0).max().unwrap_or(0)
+            + random.random_range(1..3 * SECOND);
+        let id = (gateway + 1, view.get_sequence(OriginId(gateway + 1)) + 1);
+        let commit =
+            build_commit(id, timestamp, read_cut, vec![build_mutation(&self.schema, operations)]);
+        let closure = view.clone();
+        view.advance_origin(commit.id.origin, commit.id.sequence);
+        self.commits.push(ModelCommit { commit, closure, transactions });
+    }
+
+    fn has_copy(&self, cut: &VersionVector, transaction: usize) -> bool {
+        let mut copies =
+            self.commits.iter().filter(|copy| copy.transactions.contains(&transaction));
+        copies.any(|copy| cut.contains_commit(copy.commit.id))
+    }
+
+    fn replay_model(&self, cut: &VersionVector) -> Outcome {
+        let (mut outcome, mut applied) = (Outcome::default(), BTreeSet::new());
+        // The transactions that contributed to each key and column.
+        let mut writers = BTreeMap::<(i64, usize), Vec<usize>>::new();
+        let commits = self.commits.iter().filter(|held| cut.contains_commit(held.commit.id));
+        for held in commits.sorted_by_key(|held| (held.commit.timestamp, held.commit.id)) {
+            for &index in &held.transactions {
+                if !applied.insert(index) {
+                    continue;
+                }
+                let transaction = &self.transactions[index];
+                let is_unseen = |writer: &usize| {
+                    !held.transactions.contains(writer)
+                        && !transaction.local_reads.contains(writer)
+                        && !self.has_copy(&transaction.read_cut, *writer)
+                };
+                for operation in &transaction.operations {
+                    let Some(&Value::Integer(id)) = operation.iter_key(&self.schema).next() else {
+                        unreachable!()
+                    };
+                    let mut take_writers =
+                        |column| writers.remove(&(id, column)).unwrap_or_default();
+                    match (operation, outcome.rows.get_mut(&id)) {
+                        (Operation::InsertNew { row } | Operation::Upsert { row, .. }, None) => {
+                            outcome.rows.insert(id, row.clone());
+                            writers
+                                .extend([QUANTITY, NOTE].map(|column| ((id, column), vec![index])));
+                        }
+                        (Operation::Delete { .. }, _) => {
+                            if [QUANTITY, NOTE].map(take_writers).concat().iter().any(is_unseen) {
+                                outcome.required_conflicts.push((id, "concurrent_delete".into()));
+                            }
+                            outcome.rows.remove(&id);
+                        }
+                        (
+                            Operation::Update { assignments, .. }
+                            | Operation::Upsert { assignments, .. },
+                            Some(row),
+                        ) => {
+                            let Assignment { column, action } = &assignments[0];
+                            let column = self.schema.find_column_by_id(*column).unwrap();
+                            if !action.is_increment() && take_writers(column).iter().any(is_unseen)
+                            {
+                                outcome.required_conflicts.push((id, "concurrent_update".into()));
+                            }
+                            row[column] = action
+                                .compute_value(&self.schema.columns[column], &row[column])
+                                .unwrap();
+                            writers.entry((id, column)).or_default().push(index);
+                        }
+                        (Operation::Update { .. }, None) => {
+                            outcome.required_conflicts.push((id, "missing_row".into()))
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        outcome
+    }
+}
+
+fn start_random_node(random: &mut StdRng) -> Node {
+    let options = StorageOptions {
+        segment_row_count: *[16, 100, 100_000].choose(random).unwrap(),
+        checkpoint_byte_count: *[1000, 1 << 30].choose(random).unwrap(),
+        ..Default::default()
+    };
+    Node::start(2, options)
+}
+
+fn read_rows_at(node: &Node, schema: &TableSchema, cut: &VersionVector) -> Vec<Row> {
+    let snapshots =
+        node.list_partitions().map(|id| node.storage.read_snapshot(id, schema, cut).unwrap());
+    snapshots.flat_map(|snapshot| list_rows(&snapshot, schema)).sorted().collect()
+}
+
+fn check_conflicts(node: &Node, outcome: &Outcome, scenario: Scenario) {
+    let describe_conflict = |conflict: Conflict| match conflict.primary_key[0].value {
+        Value::Integer(id) => (id, conflict.kind.to_string()),
+        _ => unreachable!(),
+    };
+    let actual = node.read_conflicts().into_iter().map(describe_conflict).counts();
+    let required = outcome.required_conflicts.iter().cloned().counts();
+    for (conflict, count) in &required {
+        assert!(actual.get(conflict) >= Some(count), "{conflict:?}: {actual:?}, expected {count}");
+    }
+    if !scenario.has_concurrency {
+        let mut kinds = actual.keys().map(|(_, kind)| kind.as_str());
+        assert!(kinds.all(|kind| ["missing_row", "skipped_insert"].contains(&kind)), "{actual:?}");
+    }
+}
+
+fn run_scenario(scenario: Scenario) {
+    for seed in list_seeds(120) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let history = History::generate(scenario, random);
+        let (mut node, follower) = (start_random_node(random), start_random_node(random));
+        let (mut remaining, mut cuts) = (history.commits.iter().collect_vec(), Vec::new());
+        let mut last_timestamp = 0;
+        while !remaining.is_empty() {
+            let vector = node.get_vector();
+            let ready =
+                remaining.iter().positions(|next| vector.covers(&next.closure)).collect_vec();
+            let commit = &remaining.remove(*ready.choose(random).unwrap()).commit;
+            node.apply_commit(commit);
+            last_timestamp = commit.timestamp.0.max(last_timestamp);
+            let cut = node.get_vector();
+            let outcome = history.replay_model(&cut);
+            assert_eq!(
+                node.read_table(&history.schema),
+                outcome.rows.values().cloned().collect_vec()
+            );
+            cuts.push((cut.clone(), outcome.rows.values().cloned().collect_vec()));
+            match random.random_range(0..16) {
+                0 => node.finish_maintenance(),
+                1 => node.restart_process(),
+                2 => follower.pull_all(&node, 1000),
+                3..6 if scenario.has_erasures => {
+                    last_timestamp += 1;
+                    commit_at(
+                        &node,
+                        ERASURE_ORIGIN,
+                        last_timestamp,
+                        plan_erasure(&node, &cut, false).1,
+                    );
+                    if random.random() {
+                        reclaim_space(&node);
+                    }
+                }
+                _ if scenario.has_erasures => {}
+                3..8 => check_conflicts(&node, &outcome, scenario),
+                _ => {
+                    let (cut, expected_rows) = cuts.choose(random).unwrap();
+                    assert_eq!(read_rows_at(&node, &history.schema, cut), *expected_rows);
+                }
+            }
+        }
+        exchange_commits(&follower, &node);
+        assert_eq!(follower.read_table(&history.schema), node.read_table(&history.schema));
+        assert_eq!(
+            follower.read_conflicts().into_iter().map(|found| found.id).sorted().collect_vec(),
+            node.read_conflicts().into_iter().map(|found| found.id).sorted().collect_vec()
+        );
+    }
+}
+
+const CONCURRENT_STORES: Scenario =
+    Scenario { store_count: 2, has_concurrency: true, has_gaps: false, has_erasures: false };
+
+#[test]
+fn each_transaction_applies_once_and_lists_what_it_overwrites() {
+    run_scenario(CONCURRENT_STORES);
+}
+
+#[test]
+fn transaction_that_follows_later_ones_applies() {
+    run_scenario(Scenario { has_gaps: true, ..CONCURRENT_STORES });
+}
+
+#[test]
+fn single_store_overwrites_nothing_unseen() {
+    run_scenario(Scenario { store_count: 1, has_concurrency: false, ..CONCURRENT_STORES });
+}
+
+#[test]
+fn erasures_neither_remove_later_writes_nor_admit_second_copies() {
+    run_scenario(Scenario { has_erasures: true, ..CONCURRENT_STORES });
+}
+
+#[test]
+fn deletion_erases_the_writes_of_its_store_that_its_cut_lacks() {
+    let (node, schema) = (Node::start_default(), build_schema(build_definition("t")));
+    let key = vec![Value::Integer(1)];
+    let operations = [
+        Operation::InsertNew { row: build_row(1, 0, "secret") },
+        Operation::Delete { key: key.clone() },
+    ];
+    for (sequence, operation) in (1..).zip(operations) {
+        let stamp = Arc::new(Stamp {
+            boot: StoreBoot { store_id: 17, boot_id: 1 },
+            sequence,
+            replicated_sequence: 0,
+            read_sequence: sequence - 1,
+            earlier_boots: Vec::new(),
+            store_column: None,
+        });
+        let mutation =
+            build_mutation(&schema, vec![Operation::Stamp { key: key.clone(), stamp }, operation]);
+        node.apply_commit(&build_commit(
+            (1, sequence),
+            sequence,
+            &VersionVector::default(),
+            vec![mutation],
+        ));
+    }
+    let has_secret = || {
+        node.export_replicas()
+            .iter()
+            .any(|(bytes, _)| bytes.windows(6).any(|window| window == b"secret"))
+    };
+    assert!(has_secret());
+    commit_at(&node, ERASURE_ORIGIN, 3, plan_erasure(&node, &node.get_vector(), false).1);
+    reclaim_space(&node);
+    assert!(!has_secret());
+    assert_eq!(node.read_conflicts(), []);
+}

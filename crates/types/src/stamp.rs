@@ -1,0 +1,59 @@
+//! The identity of a store's transaction, by which a replay applies it once.
+//!
+//! Two gateways can commit one transaction, if a network partition separates them or one is paused. So a
+//! gateway writes an [`Operation::Stamp`](crate::Operation::Stamp) before the transaction's operations on each key.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnId, MetadataField, MetadataTag, TableId};
+
+/// One process of one store. A restored disk reuses sequences, but no `boot_id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoreBoot {
+    /// The value of `current_store()`.
+    pub store_id: i32,
+    /// A random number that the process has chosen.
+    pub boot_id: i64,
+}
+
+/// Describes the following operations of its commit on its key, up to the next stamp.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The process that has acknowledged the transaction.
+    pub boot: StoreBoot,
+    /// The position of the transaction in the outbox.
+    pub sequence: u64,
+    /// The commit depends on commits that cannot become void, and that have the transactions of `boot` up
+    /// to this sequence.
+    pub replicated_sequence: u64,
+    /// The transaction has read the outbox up to this sequence.
+    pub read_sequence: u64,
+    /// The ids of earlier boots, each with its last sequence that the disk of `boot` had.
+    pub earlier_boots: Vec<(i64, u64)>,
+    /// If present, an update applies only to a row that has the store's id in this column.
+    pub store_column: Option<ColumnId>,
+}
+
+/// Names a table whose rows in the commit no other session writes, so that its updates there have seen all
+/// earlier writes. The read cut of a gateway's commit is the store's, which lacks the latest receipts.
+#[derive(Serialize, Deserialize)]
+pub struct ExclusiveTable(pub TableId);
+
+impl MetadataField for ExclusiveTable {
+    const TAG: MetadataTag = MetadataTag::ExclusiveTable;
+}
+
+impl Stamp {
+    /// Returns whether the store has acknowledged the transaction with `sequence` of `boot` before this one.
+    pub fn follows_transaction(&self, boot: StoreBoot, sequence: u64) -> bool {
+        let mut boots =
+            self.earlier_boots.iter().copied().chain([(self.boot.boot_id, self.sequence)]);
+        boot.store_id == self.boot.store_id
+            && boots.any(|(id, last)| id == boot.boot_id && sequence <= last)
+    }
+
+    /// Returns whether this transaction has also read that one.
+    pub fn has_seen_transaction(&self, boot: StoreBoot, sequence: u64) -> bool {
+        self.follows_transaction(boot, sequence) && sequence <= self.read_sequence
+    }
+}

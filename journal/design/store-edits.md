@@ -1,0 +1,75 @@
+# Updates and deletions at a store
+
+## The problem
+
+A [store](stores.md) sends an entry again whenever it has no replicated receipt. The next gateway omits it only if it sees the receipt, which a partition or a pause prevents.
+Two equal inserts count once. Two increments do not, and a second copy of an insert restores a row that the store has deleted in between.
+
+## Where the identity of an entry goes
+
+| option | result |
+| --- | --- |
+| One commit for each transaction, with its identity in the commit's metadata | Not built. A backlog of 140,000 transactions would wait for 140,000 round trips to the remote mirror, over an hour. |
+| The range of the batch in the commit's metadata | Not built. Two copies have different ranges, and nothing says which operation belongs to which entry. Making the ranges equal needs a record at the store, which a restored disk lacks. |
+| A field of `Provenance` | Not built. It changes the commit index, the deltas, the export and the digest. |
+| **An operation of its own before those of the key** | Chosen. It has only a key, like `Skip`, so all formats carry it. It also outlasts an erasure of the values. |
+
+I first wanted to stamp only the edits, and the inserts of a batch that is sent again. A paused gateway defeats that: its *first* copy commits last, after the store has deleted the row elsewhere.
+So each write to a table that the store may edit has a stamp, and a table with only `INSERT` has none. The sales of the main job pay nothing.
+
+A high-water mark for each boot loses an entry whose commit became void while a later one survived. The plan was to replay the key's whole history whenever a stamp is not above the mark.
+Instead a stamp names the sequence up to which its commit depends on replicated entries. A key keeps that and the exact sequences above it, so its summary never needs the history.
+
+## What an edit has seen
+
+The commit's read cut is the cut of the local copy, so the gateway starts a new commit when that changes. The store's own earlier commits are outside that cut, and a vector cannot add them
+without the head office's commits in between. A key therefore maps its writers to their stamps. An increment replaces its store's earlier one as a writer, because the two writers that a column
+keeps for each origin would otherwise displace the head office's.
+
+The first stamp counted the entries of all other boots as seen, up to the sequence at which its own boot had started. That is wrong: after a restored disk and one more restart,
+this includes entries that the disk never had. A stamp now lists the boots on its disk. At seed 101 the model showed that an increment must not replace a writer that its own transaction
+has not seen, because a `SET` later in that transaction would then overwrite it unlisted.
+
+Three things failed in the first system test:
+
+- Each receipt became a `concurrent_update`, because the store's cut lacks the previous receipt. The commit now names the table of receipts in its metadata.
+- After a failover from an isolated gateway, no edit became visible until the heal. The local copy had followed that gateway's cut, which had only the store's own commits and receipts.
+  The read cut now advances only if a row of the copy changes, or to a cut that is replicated. Pausing it while the gateway has a node down came too late: the gateway reads its own commits before it notices the partition.
+  Dropping the dependency was no option: a deletion would find no row, and be lost.
+- `ALTER TABLE` and `VACUUM FULL` give the rows of a table without a primary key new hidden keys, so an offline `DELETE` found nothing and vanished. A store now refuses to edit such a table, as PostgreSQL's logical replication does.
+
+## Erasure
+
+A deletion erases the writes that precede it. The second copy of a deletion is skipped, and can follow the store's next insert of that key, which it would erase.
+
+| option | result |
+| --- | --- |
+| A deletion erases nothing unseen if the erasure's frontier has an earlier copy | Built. The model failed at seed 13: the earlier copy arrived after the erasure, the writes between the copies counted again, and the row changed when the files were rewritten. |
+| **A store's deletion erases only what it has seen, and its store's earlier writes** | Chosen. These precede every copy, so no erasure changes a row. A concurrent write of another client stays on disk, as a conflict. |
+
+That rule first included the deletion's own transaction. Seed 22 lost a row: the second copy of a transaction that deletes and inserts a key erased the insert of the first.
+
+## Whose row it is
+
+The design allowed edits only if the store's column is in the primary key. The reference schema has it outside, so the gateway reads such rows and checks the filter before and after each edit.
+A row that is not yet visible escapes that read, so a stamp also names the store's column, and the replay refuses an update of another store's row. A deletion cannot have that condition,
+because the erasure would have to know whether it applied. The gateway drops a deletion that finds no row instead.
+
+## The local copy
+
+A pending insert needs only its sequence. A pending edit needs the row at the cut, because the feed says nothing about a row that a rejected or ineffective edit has left as it was.
+Reloading in that case would follow each `SET` of an equal value. A second table keeps those rows. It also has the covered sequence, in the same commit: with that only in the state file,
+a crash between the two would apply a covered increment again.
+
+## Receipts
+
+| option | why not |
+| --- | --- |
+| A retention period | The last receipt of an offline store must not expire, and each expiry makes a key with a long history replay. |
+| A periodic `VACUUM FULL` | It fails while any store is connected. |
+| **A connection deletes its row after 256 writes and starts another** | Chosen. The daily erasure removes the updates, and one deletion remains for them. |
+
+## Tests
+
+`random_stamps.rs` compares storage with a model that applies each transaction once, under overlapping batches, gaps, restored disks and erasures. `test_random_edits.py` checks
+in each cut of the store and of the cluster that counters equal the sum of their events, while gateways are cut off, paused and restarted.
