@@ -348,8 +348,8 @@ impl Protocol {
         };
         let (start, holder) = (confirmed_sequence.max(released), self.holders.get(&origin));
         let sequence = holder.map_or(start, |holder| holder.held.find_contiguous_end(start));
-        self.clients.mirrored.add_batch(batch, self.context.now);
-        self.clients.mirrored.confirm_prefix(CommitId { origin, sequence });
+        self.clients.mirrored.add_batch(batch);
+        self.clients.mirrored.confirm_prefix(CommitId { origin, sequence }, self.context.now);
         let reply = match placement {
             MirrorPlacement::Near => Message::MirrorReply(CommitId { origin, sequence }),
             MirrorPlacement::Remote => {

@@ -16,10 +16,10 @@ use super::message::PushedRange;
 use super::{Lane, SetId};
 use crate::codec::CompressedDeltas;
 
-const MAX_BUFFERING_TIME: Duration = Duration::from_secs(5);
+const MAX_BUFFERING_TIME: Duration = Duration::from_secs(10);
 /// After deltas from another region, the next ones of their origin count as being on their way for this
 /// long. On a busy link the frontier overtakes them.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// What a buffered range counts in addition to its deltas, so that their number is limited too.
 const RANGE_OVERHEAD_SIZE: u64 = 256;
 
@@ -73,7 +73,7 @@ impl ForwardBuffer {
     ) -> bool {
         let stream = self.streams.entry((set, range.origin)).or_default();
         let is_contiguous = range.from <= held.max(stream.queued_end);
-        let is_delivered = is_contiguous && is_remote && range.payload.is_some();
+        let is_delivered = is_remote && range.payload.is_some();
         stream.delivery_deadline =
             if is_delivered { context.now + DELIVERY_TIMEOUT } else { Duration::ZERO };
         if !is_contiguous && range.payload.is_some() && !stream.has_overflowed() {
@@ -169,7 +169,9 @@ impl ForwardBuffer {
             let Some(stream) = self.streams.get(&(set, origin)).filter(|_| held < sequence) else {
                 return (origin, sequence);
             };
-            if stream.queued_end > held || !context.is_due(stream.delivery_deadline) {
+            if stream.queued_end > held
+                || stream.ranges.is_empty() && !context.is_due(stream.delivery_deadline)
+            {
                 return (origin, held);
             }
             (origin, stream.ranges.keys().next().map_or(sequence, |&from| from.min(sequence)))

@@ -13,8 +13,9 @@ use super::context::Context;
 use super::message::PushedRange;
 use super::{Lane, SetId};
 
-/// A reply is overdue after this many forward timeouts.
-const OVERDUE_FACTOR: u32 = 3;
+/// A reply is overdue after this many forward timeouts. The queue must hold the forwards that the last pull
+/// of a backlog delays, or else each pull leaves a new gap.
+const OVERDUE_FACTOR: u32 = 8;
 const MAX_UNANSWERED_COUNT: usize = 1024;
 /// An origin that no reply has declined for this long has ended, or is idle.
 const DECLINE_RETENTION_TIME: Duration = Duration::from_secs(60);

@@ -3,7 +3,8 @@
 //! After a change, a node sends its whole state to one of its fingers per round, until each finger
 //! has it. The fingers are the responsive nodes at distances 1, 2, 4, ... in id order, so a change
 //! reaches all n nodes in about log n rounds over log n connections per node. Rounds are faster after
-//! an idle period, since the nodes of a large cluster publish at the same time.
+//! an idle period, since the nodes of a large cluster publish at the same time. A finger behind a
+//! slow link gets fewer rounds, because those would take the bandwidth that its backlog needs.
 //!
 //! Every node also asks the others for their states, one every few seconds, which repairs losses. If a
 //! node that is up does not answer, some links have failed and the fingers may not connect the
@@ -33,6 +34,7 @@ const BURST_ROUND_COUNT: u32 = 8;
 const IDLE_EXCHANGE_INTERVAL: Duration = Duration::from_secs(4);
 const BUSY_EXCHANGE_INTERVAL: Duration = Duration::from_secs(2);
 const FAST_EXCHANGE_INTERVAL: Duration = Duration::from_millis(150);
+const SLOW_LINK_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The number of nodes that are drawn at once, and of the fast exchanges after an unanswered one.
@@ -47,6 +49,8 @@ pub(super) struct Gossiper {
     /// The number of fingers that have received the current state, or `None` once all have.
     informed_count: Option<usize>,
     next_finger: usize,
+    /// When each finger behind a slow link gets the state of its rounds.
+    delayed_fingers: BTreeMap<NodeId, Duration>,
     /// When this node starts the next report round, unless another node has.
     report_time: Duration,
     /// The value of `frontier_version` at the last report.
@@ -76,6 +80,7 @@ impl Gossiper {
             frontier_version: 1,
             informed_count: Some(0),
             next_finger: 0,
+            delayed_fingers: BTreeMap::new(),
             report_time: Duration::ZERO,
             reported_version: 0,
             is_successor_due: false,
@@ -272,8 +277,16 @@ impl Gossiper {
             self.sustained_round_time = self.sustained_round_time.max(burst_start) + delay;
             self.next_round_time = self.sustained_round_time.max(context.now + delay / 2);
             context.is_due(self.next_round_time);
-            receivers.extend(self.choose_finger(context));
+            match self.choose_finger(context) {
+                Some(node) if context.is_link_slow(node) => {
+                    let send_time = context.now + SLOW_LINK_ROUND_INTERVAL;
+                    self.delayed_fingers.entry(node).or_insert(send_time);
+                }
+                finger => receivers.extend(finger),
+            }
         }
+        let due_fingers = self.delayed_fingers.extract_if(.., |_, time| context.is_due(*time));
+        receivers.extend(due_fingers.map(|(node, _)| node));
         for node in receivers {
             self.send_state(context, node);
         }

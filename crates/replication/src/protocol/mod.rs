@@ -212,7 +212,7 @@ impl Protocol {
         let mut mirrored_clients = recovered.mirrored_clients;
         for (&origin, held) in &recovered.origins {
             let sequence = held.find_contiguous_end(frontier.get_sequence(origin));
-            mirrored_clients.confirm_prefix(CommitId { origin, sequence });
+            mirrored_clients.confirm_prefix(CommitId { origin, sequence }, Duration::ZERO);
         }
         let mut gossiper = Gossiper::new(&context, frontier);
         gossiper.adopt_topology(&context, recovered.checkpoint.layout_versions);

@@ -104,7 +104,7 @@ impl RecoveredState {
                     self.clients.add_batch(batch, Duration::ZERO);
                     self.partial_frontiers.add_batch(batch, |commits| frontier.covers(commits));
                 } else {
-                    self.mirrored_clients.add_batch(batch, Duration::ZERO);
+                    self.mirrored_clients.add_batch(batch);
                 }
             }
             LogEntry::Checkpoint(checkpoint) => {

@@ -45,6 +45,9 @@ pub struct Traffic {
     pub message_count: u64,
     pub delta_message_count: u64,
     pub confirmation_message_count: u64,
+    /// The messages about clients without a token, and their bytes.
+    pub client_message_count: u64,
+    pub client_byte_count: u64,
     pub byte_count: u64,
     /// The bytes by [`TrafficClass`] code, and those of membership under `None`.
     pub class_byte_counts: BTreeMap<Option<u8>, u64>,
@@ -126,7 +129,12 @@ impl Cluster {
         if !is_refused {
             self.traffic.confirmation_message_count +=
                 u64::from(matches!(message, Message::Confirmation(_)));
-            self.transmit_bytes((sender, receiver), Some(class), message.encode());
+            let bytes = message.encode();
+            if matches!(message, Message::Client(_)) {
+                self.traffic.client_message_count += 1;
+                self.traffic.client_byte_count += bytes.len() as u64;
+            }
+            self.transmit_bytes((sender, receiver), Some(class), bytes);
         }
     }
 

@@ -8,7 +8,7 @@ use rumordb_replication::protocol::{Access, Lane, Request, Response};
 use rumordb_replication::worker::Role;
 use rumordb_simulator::cluster::Cluster;
 use rumordb_simulator::history::{BASKET, History, LOAD, get_client};
-use rumordb_types::{CommitId, Cut, NodeId};
+use rumordb_types::{ClientId, CommitId, Cut, NodeId};
 
 use crate::support::{
     FIRST, MILLISECOND, SECOND, start_cluster, start_with_failure_detector, wait_until_visible,
@@ -291,4 +291,26 @@ fn a_mirror_answers_for_a_crashed_node_during_an_earlier_outage_of_a_third() {
     cluster.crash_node(FIRST);
     let (answer, _) = fetch_token(&mut cluster, READER);
     assert!(answer.silent_writers.is_empty() && answer.token.vector.contains_commit(commit));
+}
+
+#[test]
+fn a_node_that_reloads_its_directory_gets_only_the_new_clients() {
+    let (mut cluster, mut history) = start_with_failure_detector(6, 1);
+    let announce_client = |index: u64| Request::AnnounceWriter(ClientId(1000 + index));
+    (0..1000).for_each(|index| _ = cluster.send_request(FIRST, announce_client(index)));
+    cluster.run_for(SECOND);
+    fetch_token(&mut cluster, READER);
+    cluster.partition_nodes(&[READER]);
+    cluster.run_for(8 * SECOND);
+    let commit = write_as_session(&mut cluster, &mut history);
+
+    cluster.remove_faults();
+    cluster.run_for(3 * SECOND);
+    assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
+    cluster.traffic = Default::default();
+    cluster.pause_node(READER, SECOND);
+    cluster.run_for(SECOND);
+    assert!(fetch_token(&mut cluster, READER).0.token.vector.contains_commit(commit));
+    // One listing of all clients has 3,000 bytes.
+    assert!(cluster.traffic.client_byte_count < 3000, "{:?}", cluster.traffic);
 }

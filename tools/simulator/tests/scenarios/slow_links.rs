@@ -34,3 +34,14 @@ fn an_overloaded_link_has_a_short_queue_and_hides_no_writes_of_other_regions() {
     let backlog_time = (fault_seconds * SECOND).mul_f64((1.0 - bandwidth_ratio) / bandwidth_ratio);
     assert!(report.convergence_time < 2 * backlog_time, "{report:?}");
 }
+
+/// The spare bandwidth is 24 kB/s, which is little more than gossip and directory replies once added.
+#[test]
+fn a_backlog_clears_with_little_spare_bandwidth() {
+    let (bandwidth_ratio, fault_seconds) = (1.2, 15);
+    let options =
+        SlowLinkOptions { bandwidth_ratio, fault_seconds, has_near_mirrors: true, ..OPTIONS };
+    let report = simulate_slow_link(options);
+    let time_limit = report.expected_catch_up_time.mul_f64(1.3);
+    assert!(report.catch_up_time.is_some_and(|time| time < time_limit), "{report:?}");
+}

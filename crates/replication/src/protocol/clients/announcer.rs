@@ -36,6 +36,7 @@ pub struct WriterLease(Arc<()>);
 #[derive(Default)]
 struct Activity {
     lease: WriterLease,
+    start_time: Duration,
     end_time: Duration,
     /// The number of the round that announces the client.
     round_number: u64,
@@ -83,9 +84,11 @@ impl Announcer {
         self.activities.get(&client).is_some_and(|activity| activity.is_active(now))
     }
 
-    /// Iterates over the active clients, and some that were active earlier.
-    pub fn list_clients(&self) -> impl Iterator<Item = ClientId> {
-        self.activities.keys().copied()
+    /// Iterates over the clients that have become active at or after `start_time`. Some no longer are.
+    pub fn list_clients(&self, start_time: Duration) -> impl Iterator<Item = ClientId> {
+        let activities = self.activities.iter();
+        let recent = activities.filter(move |(_, activity)| start_time <= activity.start_time);
+        recent.map(|(&client, _)| client)
     }
 
     /// Returns the clients whose announcement any of `nodes` has not confirmed.
@@ -108,7 +111,7 @@ impl Announcer {
         let activity = self.activities.entry(client).or_default();
         if !activity.is_active(context.now) {
             self.next_round.entry(client).or_default();
-            activity.round_number = self.round_number + 1;
+            (activity.round_number, activity.start_time) = (self.round_number + 1, context.now);
         }
         let Some(request) = request else {
             activity.end_time = context.now + ACTIVITY_DURATION;

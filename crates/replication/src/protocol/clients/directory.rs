@@ -18,6 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rumordb_types::{ClientId, NodeId, VersionVector};
 
+use super::listing::DirectoryCursor;
 use super::outages::Outages;
 use super::read_leases::HeldLeases;
 use super::{
@@ -25,6 +26,7 @@ use super::{
     compute_retry_delay, is_stable, scale_timeout, send_message,
 };
 use crate::protocol::context::Context;
+use crate::protocol::node_set::NodeSet;
 use crate::protocol::{Lane, View};
 use crate::worker::Job;
 
@@ -99,6 +101,8 @@ pub(super) struct Directory {
     answered_nodes: BTreeSet<NodeId>,
     entries: BTreeMap<(ClientId, NodeId), Entry>,
     addition_count: usize,
+    /// The cursor of the last reply of each node. `entries` has all that it covers.
+    cursors: BTreeMap<NodeId, DirectoryCursor>,
     state: State,
     /// The id of the request to each unknown node.
     unknown_nodes: BTreeMap<NodeId, u64>,
@@ -177,26 +181,26 @@ impl Directory {
         self.entries.get(&(client, node))
     }
 
-    /// Returns the entries for the directory of `receiver`. It gets all from its nearest nodes, which
-    /// may not have noticed an outage yet, and from the others those of unknown nodes.
-    pub fn list_known_writers(
-        &self,
-        context: &Context,
-        receiver: NodeId,
-    ) -> Vec<(ClientId, NodeId)> {
+    /// Returns the nodes whose entries the directory of `receiver` gets. It gets all from its nearest nodes,
+    /// which may not have noticed an outage yet, and from the others those of unknown nodes.
+    pub fn select_listed_nodes(&self, context: &Context, receiver: NodeId) -> NodeSet {
         let is_nearest = context.list_usual_mirrors(receiver).contains(&context.node);
-        let writers = self.list_unexpired_writers(context.now).filter(|&(_, node)| {
+        let is_listed = |&node: &NodeId| {
             is_nearest || context.peers.is_down(node) || self.unknown_nodes.contains_key(&node)
-        });
-        writers.collect()
+        };
+        context.topology.state.members.keys().copied().filter(is_listed).collect()
     }
 
-    fn list_unexpired_writers(&self, now: Duration) -> impl Iterator<Item = (ClientId, NodeId)> {
-        let entries = self
-            .entries
-            .iter()
-            .filter(move |(_, entry)| entry.expiry_time.is_none_or(|time| now < time));
-        entries.map(|(&writer, _)| writer).take(MAX_ADDITION_COUNT)
+    /// Returns the unexpired entries for which `is_selected` holds, given their node.
+    pub fn list_known_writers(
+        &self,
+        now: Duration,
+        is_selected: impl Fn(NodeId, &Entry) -> bool,
+    ) -> Vec<(ClientId, NodeId)> {
+        let entries = self.entries.iter().filter(|&(&(_, node), entry)| {
+            entry.expiry_time.is_none_or(|time| now < time) && is_selected(node, entry)
+        });
+        entries.map(|(&writer, _)| writer).take(MAX_ADDITION_COUNT).collect()
     }
 
     /// Iterates over the nodes at which any client may have writes without an entry.
@@ -250,13 +254,14 @@ impl Directory {
         &mut self,
         node: NodeId,
         id: u64,
-        unattributed: VersionVector,
+        (unattributed, cursor): (VersionVector, DirectoryCursor),
         lease_end_time: Duration,
     ) {
         self.answered_nodes.insert(node);
         if self.unknown_nodes.get(&node) == Some(&id) {
             self.unknown_nodes.remove(&node);
             self.retries.remove(&node);
+            self.cursors.insert(node, cursor);
             self.unattributed_commits.insert(node, unattributed);
             self.leases.iter_mut().for_each(|leases| leases.add_lease(node, lease_end_time));
         }
@@ -288,7 +293,7 @@ impl Directory {
         self.detect_pause(context);
         self.advance_state(context, overdue_nodes, access);
         if self.store_time.take_if(|time| context.is_due(*time)).is_some() {
-            let writers = self.list_unexpired_writers(context.now).collect();
+            let writers = self.list_known_writers(context.now, |_, _| true);
             context.run_job(Lane::Live, Job::StoreWriters(writers));
         }
         if self.state == State::Unloaded {
@@ -311,10 +316,11 @@ impl Directory {
                     *retry_time = context.now + compute_retry_delay(context, *retry_count);
                     *retry_count += 1;
                     let (send_time, is_first) = (context.now, !self.answered_nodes.contains(&node));
+                    let cursor = self.cursors.get(&node).cloned();
                     send_message(
                         context,
                         node,
-                        ClientMessage::DirectoryRequest { id, send_time, is_first },
+                        ClientMessage::DirectoryRequest { id, send_time, is_first, cursor },
                     );
                 }
             }
@@ -370,7 +376,9 @@ impl Directory {
         let is_first_load_due =
             !self.has_started_load && context.is_due(self.reconnection_deadline);
         if self.state == State::Unloaded && (has_lookups || is_first_load_due) {
-            self.has_started_load = true;
+            if !std::mem::replace(&mut self.has_started_load, true) {
+                self.cursors.clear();
+            }
             let id = context.generate_id();
             self.unknown_nodes = context.peers.neighbors.iter().map(|&node| (node, id)).collect();
             let deadline = context.now + scale_timeout(context, REQUEST_TIMEOUT);

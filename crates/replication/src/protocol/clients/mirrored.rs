@@ -20,7 +20,7 @@ pub struct MirroredClients {
     last_writes: BTreeMap<(ClientId, NodeId), (Cut, Duration)>,
     /// The writes after a gap in their origin, by commit. This node has not confirmed them, and they
     /// become void if the gap is lost, so no read may wait for them.
-    unconfirmed_writes: BTreeMap<(OriginId, u64), (ClientId, Cut, Duration)>,
+    unconfirmed_writes: BTreeMap<(OriginId, u64), (ClientId, Cut)>,
     next_expiry_time: Duration,
     /// It covers the commits that this node may have mirrored, and whose clients it has forgotten.
     pub(super) unattributed_commits: VersionVector,
@@ -32,20 +32,20 @@ pub struct MirroredClients {
 
 impl MirroredClients {
     /// Records the writes of `batch`. They count after [`Self::confirm_prefix`].
-    pub fn add_batch(&mut self, batch: &Batch, now: Duration) {
+    pub fn add_batch(&mut self, batch: &Batch) {
         for (client, token) in batch.list_client_tokens() {
             let commit = (batch.origin, token.vector.get_sequence(batch.origin));
-            self.unconfirmed_writes.insert(commit, (client, token, now));
+            self.unconfirmed_writes.insert(commit, (client, token));
         }
     }
 
-    /// Records that `end` and all earlier commits of its origin have a second copy.
-    pub fn confirm_prefix(&mut self, end: CommitId) {
+    /// Records that `end` and all earlier commits of its origin have a second copy, as of `now`.
+    pub fn confirm_prefix(&mut self, end: CommitId, now: Duration) {
         let prefix = (end.origin, 0)..=(end.origin, end.sequence);
-        for (_, (client, token, time)) in self.unconfirmed_writes.extract_if(prefix, |_, _| true) {
+        for (_, (client, token)) in self.unconfirmed_writes.extract_if(prefix, |_, _| true) {
             let last_write = self.last_writes.entry((client, end.origin.get_node())).or_default();
             last_write.0.join(&token);
-            last_write.1 = time.max(last_write.1);
+            last_write.1 = now;
         }
     }
 
@@ -67,8 +67,13 @@ impl MirroredClients {
         writes.map(|(&(client, _), (token, _))| (client, token.clone())).collect()
     }
 
-    pub(super) fn list_writers(&self) -> impl Iterator<Item = (ClientId, NodeId)> {
-        self.last_writes.keys().copied()
+    /// Iterates over the clients and nodes of the writes that were confirmed at or after `start_time`.
+    pub(super) fn list_writers(
+        &self,
+        start_time: Duration,
+    ) -> impl Iterator<Item = (ClientId, NodeId)> {
+        let writes = self.last_writes.iter().filter(move |(_, (_, time))| start_time <= *time);
+        writes.map(|(&writer, _)| writer)
     }
 
     /// Records the commits that earlier boots may have mirrored and released. They are in the first
@@ -94,6 +99,6 @@ impl MirroredClients {
         for (_, (token, _)) in self.last_writes.extract_if(.., is_expired) {
             self.unattributed_commits.join(&token.vector);
         }
-        self.unconfirmed_writes.retain(|_, (_, token, _)| !is_stable(view, &token.vector));
+        self.unconfirmed_writes.retain(|_, (_, token)| !is_stable(view, &token.vector));
     }
 }

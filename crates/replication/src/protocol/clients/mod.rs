@@ -19,6 +19,7 @@
 
 mod announcer;
 mod directory;
+mod listing;
 mod lookup;
 mod mirror_reports;
 mod mirrored;
@@ -30,13 +31,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rumordb_types::{ClientId, CommitId, Cut, NodeId, VersionVector};
+use rumordb_types::{ClientId, Cut, NodeId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use self::announcer::Announcer;
 pub use self::announcer::WriterLease;
 use self::directory::Directory;
 pub use self::directory::RemoteWriters;
+use self::listing::{ClientListing, DirectoryCursor};
 use self::lookup::Lookup;
 use self::mirror_reports::MirrorReport;
 pub(super) use self::mirror_reports::MirrorReporter;
@@ -80,17 +82,20 @@ pub enum ClientMessage {
     RelayedAnnouncement { writer: NodeId, targets: Vec<NodeId>, clients: Vec<ClientId> },
     /// With `is_forwarded` the sender has passed an announcement on to nodes that it reaches.
     RelayReply { is_forwarded: bool },
-    /// Asks for all clients whose writes the receiver has taken or mirrored, and for a read lease.
+    /// Asks for the clients whose writes the receiver has taken or mirrored since `cursor`, and for a read lease.
     /// With `is_first` the receiver has not answered this boot of the sender.
-    DirectoryRequest { id: u64, send_time: Duration, is_first: bool },
-    /// Those clients, each with the node that took its writes. `unattributed` has the commits of the
-    /// sender whose clients it has forgotten. The first reply has the `mirrored_tokens` of the writes at
-    /// the receiver, whose disk may have lost them. `known_writers` are entries of the sender's
-    /// directory, whose nodes the receiver may not reach. `outage_ages` tell since when nodes are down.
+    DirectoryRequest {
+        id: u64,
+        send_time: Duration,
+        is_first: bool,
+        cursor: Option<DirectoryCursor>,
+    },
+    /// Those clients. `unattributed` has the commits of the sender whose clients it has forgotten. The first
+    /// reply has the `mirrored_tokens` of the writes at the receiver, whose disk may have lost them.
+    /// `outage_ages` tell since when nodes are down.
     DirectoryReply {
         id: u64,
-        writers: Vec<(ClientId, NodeId)>,
-        known_writers: Vec<(ClientId, NodeId)>,
+        listing: ClientListing,
         outage_ages: Vec<(NodeId, Duration)>,
         unattributed: VersionVector,
         mirrored_tokens: Vec<(ClientId, Cut)>,
@@ -147,6 +152,8 @@ pub(super) struct Clients {
     queued_requests: VecDeque<(NodeId, ClientMessage)>,
     /// The view of the last call of [`Self::advance_requests`].
     view: Option<Arc<View>>,
+    /// Is generated for the first listing.
+    boot_id: Option<u64>,
 }
 
 impl Clients {
@@ -162,6 +169,7 @@ impl Clients {
             lookups,
             queued_requests,
             view: None,
+            boot_id: None,
         }
     }
 
@@ -250,8 +258,7 @@ impl Clients {
             ClientMessage::AnnouncementReply { id } => self.announcer.handle_reply(sender, id),
             ClientMessage::DirectoryReply {
                 id,
-                writers,
-                known_writers,
+                listing: ClientListing { writers, known_writers, cursor },
                 outage_ages,
                 unattributed,
                 mirrored_tokens,
@@ -263,7 +270,7 @@ impl Clients {
                 self.directory.add_writers(context, writers);
                 self.directory.add_dormant_writers(context, known_writers);
                 self.directory.outages.add_reported_ages(context, outage_ages);
-                self.directory.handle_reply(sender, id, unattributed, lease_end_time);
+                self.directory.handle_reply(sender, id, (unattributed, cursor), lease_end_time);
             }
             ClientMessage::LeaseRequest { id, send_time } => {
                 self.announcer.renew_lease(context, sender, id, send_time)
@@ -302,29 +309,17 @@ impl Clients {
     ) {
         while let Some((sender, request)) = self.queued_requests.pop_front() {
             let reply = match request {
-                ClientMessage::DirectoryRequest { id, send_time, is_first } => {
+                ClientMessage::DirectoryRequest { id, send_time, is_first, cursor } => {
                     context.send_mirror_report(sender);
-                    let clients = self.table.list_clients().into_iter();
-                    let clients = clients.chain(self.announcer.list_clients());
-                    let mut writers: BTreeSet<_> = self.mirrored.list_writers().collect();
-                    writers.extend(clients.map(|client| (client, context.node)));
-                    // A commit skips dormant entries, whose writes the sender may lack.
-                    let known_writers = self.directory.list_known_writers(context, sender);
-                    let unattributed_nodes = self.list_unattributed_nodes();
-                    writers.extend(
-                        known_writers.iter().filter(|(_, node)| unattributed_nodes.contains(node)),
-                    );
                     let mut unattributed = self.table.get_unattributed_commits();
                     unattributed.join(forgotten);
-                    let writers = writers.into_iter().collect();
                     let mirrored_tokens =
                         if is_first { self.mirrored.list_tokens(sender) } else { Vec::new() };
                     let lease_end_time =
                         self.announcer.leases.grant_lease(context, sender, send_time);
                     ClientMessage::DirectoryReply {
                         id,
-                        writers,
-                        known_writers,
+                        listing: self.build_listing(context, sender, cursor),
                         outage_ages: self.directory.outages.list_ages(context),
                         unattributed,
                         mirrored_tokens,
@@ -345,16 +340,6 @@ impl Clients {
             };
             send_message(context, sender, reply);
         }
-    }
-
-    /// Returns the nodes with commits whose clients this mirror has forgotten, and that a node may lack.
-    fn list_unattributed_nodes(&self) -> BTreeSet<NodeId> {
-        let commits = self.mirrored.unattributed_commits.iter().filter(|&(origin, sequence)| {
-            self.view
-                .as_ref()
-                .is_some_and(|view| !view.is_on_every_node(CommitId { origin, sequence }))
-        });
-        commits.map(|(origin, _)| origin.get_node()).collect()
     }
 
     fn find_last_writes(

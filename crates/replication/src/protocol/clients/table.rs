@@ -44,8 +44,11 @@ impl ClientTable {
         self.get_token(EXPIRED_CLIENTS).vector
     }
 
-    pub(crate) fn list_clients(&self) -> Vec<ClientId> {
-        self.0.lock().range(..EXPIRED_CLIENTS).map(|(&client, _)| client).collect()
+    /// Returns the clients that have written at or after `start_time`.
+    pub(crate) fn list_clients(&self, start_time: Duration) -> Vec<ClientId> {
+        let clients = self.0.lock();
+        let entries = clients.range(..EXPIRED_CLIENTS).filter(|(_, (_, time))| start_time <= *time);
+        entries.map(|(&client, _)| client).collect()
     }
 
     pub(crate) fn add_token(&self, client: ClientId, token: &Cut, now: Duration) {
