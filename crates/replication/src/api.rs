@@ -264,6 +264,8 @@ pub struct ReplicationOptions {
     pub mirror_placement: MirrorPlacement,
     /// The time for which a member must be down before this node suspends it.
     pub suspension_timeout: Duration,
+    /// The number of nodes from which announcements and lease renewals travel through routers.
+    pub min_routed_node_count: usize,
 }
 
 impl ReplicationOptions {
@@ -288,6 +290,7 @@ impl Default for ReplicationOptions {
             memory_limit: 8 << 30,
             mirror_placement: MirrorPlacement::default(),
             suspension_timeout: Duration::from_secs(15 * 60),
+            min_routed_node_count: 48,
         }
     }
 }

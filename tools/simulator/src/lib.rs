@@ -5,6 +5,7 @@
 #![expect(missing_docs, reason = "only this package's program and tests use the library")]
 
 pub mod cached_rows;
+pub mod client_burst;
 pub mod cluster;
 pub mod history;
 pub mod node;

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use rumordb_simulator::client_burst::{ClientBurstOptions, simulate_client_burst};
 use rumordb_simulator::random_run::run_seeds;
 use rumordb_simulator::region_cut::simulate_region_cut;
 use rumordb_simulator::scaling::{REFERENCE_ROWS_PER_SECOND, StoreBehavior, measure_scaling};
@@ -18,7 +19,7 @@ enum Command {
     /// Checks the invariants under random faults, for each seed of a range. From seed 1000000000 on,
     /// nodes are also added and removed. From seed 2000000000 on, dead nodes return with their disks.
     /// From seed 3000000000 on, the link of a region is sometimes saturated.
-    /// From seed 4000000000 on, nodes are suspended and return.
+    /// From seed 4000000000 on, nodes are suspended and return, and every second run routes announcements.
     /// In the second half of each 1000000000 seeds, the nodes also confirm frontiers for purges.
     /// From seed 9000000000 on, a run instead ends with the destruction of a region.
     Faults {
@@ -54,6 +55,8 @@ enum Command {
     },
     /// Limits the bandwidth of one region's link, and measures the reconciliation beside live writes.
     SlowLink(SlowLinkOptions),
+    /// Measures the messages when many clients without a token connect at once, and then read.
+    ClientBurst(ClientBurstOptions),
 }
 
 fn main() -> ExitCode {
@@ -78,6 +81,7 @@ fn main() -> ExitCode {
         Command::RegionCut { nodes, regions, minutes, rows } => {
             println!("{:#?}", simulate_region_cut(nodes, regions, minutes, rows))
         }
+        Command::ClientBurst(options) => println!("{:#?}", simulate_client_burst(options)),
         Command::SlowLink(options) => println!("{:#?}", simulate_slow_link(options)),
     }
     ExitCode::SUCCESS

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rumordb_network::TrafficClass;
 use rumordb_types::{HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult};
 
-use super::clients::MirrorReporter;
+use super::clients::{ClientRoutes, MirrorReporter};
 use super::clocks::{Clocks, StoredClock};
 use super::followers::Followers;
 use super::peers::Peers;
@@ -40,6 +40,7 @@ pub(super) struct Context {
     pub mirror_reporter: MirrorReporter,
     pub proxies: Proxies,
     pub grid: Grid,
+    pub client_routes: ClientRoutes,
     pub rate_limiter: RateLimiter,
     /// The unit of the sizes of transfers and queues, in bytes.
     pub buffer_size: u64,
@@ -73,6 +74,7 @@ impl Context {
             mirror_reporter: MirrorReporter::default(),
             proxies: Proxies::default(),
             grid: Grid::new(node, &topology),
+            client_routes: ClientRoutes::new(node, &topology, options.min_routed_node_count),
             rate_limiter: RateLimiter::new(options),
             buffer_size: options.compute_buffer_size(),
             topology,

@@ -540,6 +540,9 @@ impl Protocol {
             }
             Message::VisibilityReply { id } => self.visibility.handle_reply(sender, id),
             Message::Confirmation(message) => self.handle_confirmation(sender, message),
+            Message::RoutedClientMessages(messages) => {
+                self.clients.handle_routed_messages(context, &self.view, sender, messages)
+            }
             Message::Client(message) => {
                 self.clients.handle_message(context, &self.view, sender, message)
             }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bases::Layers;
 use super::chains::PushedCommits;
-use super::clients::ClientMessage;
+use super::clients::{ClientMessage, RoutedMessage};
 use super::completeness::ReportRound;
 use super::confirmation::ConfirmationMessage;
 use super::deferrals::HeldCommits;
@@ -208,6 +208,9 @@ pub enum Message {
     NodeProgress(NodeProgress),
     /// What the nodes with a backlog in the sender's region hold.
     RegionProgress(RegionProgress),
+
+    /// Messages about clients without a token, on their way to or from a router.
+    RoutedClientMessages(Vec<RoutedMessage>),
 }
 
 impl Message {

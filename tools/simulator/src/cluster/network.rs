@@ -130,7 +130,7 @@ impl Cluster {
             self.traffic.confirmation_message_count +=
                 u64::from(matches!(message, Message::Confirmation(_)));
             let bytes = message.encode();
-            if matches!(message, Message::Client(_)) {
+            if matches!(message, Message::Client(_) | Message::RoutedClientMessages(_)) {
                 self.traffic.client_message_count += 1;
                 self.traffic.client_byte_count += bytes.len() as u64;
             }

@@ -239,6 +239,9 @@ impl Run {
         }
         options.replication.suspension_timeout =
             if has_suspensions(seed) { SUSPENSION_TIMEOUT } else { Duration::MAX };
+        if seed >= FIRST_SUSPENSION_SEED && seed.is_multiple_of(2) {
+            options.replication.min_routed_node_count = 0;
+        }
         let build_session = |index| Session::new(NodeId(index as u16 % node_count));
         Self {
             cluster: Cluster::start_with_options(node_count, region_count, seed, options),

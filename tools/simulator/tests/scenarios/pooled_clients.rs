@@ -314,3 +314,25 @@ fn a_node_that_reloads_its_directory_gets_only_the_new_clients() {
     // One listing of all clients has 3,000 bytes.
     assert!(cluster.traffic.client_byte_count < 3000, "{:?}", cluster.traffic);
 }
+
+/// Node 3 is in the row of node 0, and node 4 in that of node 1.
+#[test]
+fn failed_routers_cost_no_announcement_and_no_lease() {
+    let (mut cluster, mut history) = start_with_failure_detector(48, 1);
+    fetch_token(&mut cluster, READER);
+    for (node, router) in [(FIRST, NodeId(3)), (READER, NodeId(4))] {
+        let others = cluster.list_nodes().into_iter().filter(|other| other.0 % 3 != node.0);
+        let others = others.filter(|other| ![FIRST, READER].contains(other));
+        cluster.faults.broken_links.extend(others.map(|other| (router, other)));
+    }
+    cluster.run_for(5 * SECOND);
+    let start_time = cluster.now;
+    let commit = write_as_session(&mut cluster, &mut history);
+    assert!(cluster.now - start_time < 500 * MILLISECOND, "{:?}", cluster.now - start_time);
+    for node in cluster.list_nodes().into_iter().filter(|node| ![0, 3, 4].contains(&node.0)) {
+        assert!(may_have_remote_writes(&mut cluster, node, Access::Commit), "node {node}");
+    }
+    let (answer, _) = fetch_token(&mut cluster, READER);
+    assert!(answer.token.vector.contains_commit(commit));
+    assert_eq!(answer.unanswered_nodes, []);
+}

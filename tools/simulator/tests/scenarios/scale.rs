@@ -1,5 +1,6 @@
 //! Small instances of `rumordb-simulator scaling` and `rumordb-simulator region-cut`.
 
+use rumordb_simulator::client_burst::{ClientBurstOptions, simulate_client_burst};
 use rumordb_simulator::history::BASKET;
 use rumordb_simulator::region_cut::simulate_region_cut;
 use rumordb_simulator::scaling::{StoreBehavior, measure_scaling};
@@ -86,4 +87,17 @@ fn a_failed_router_delays_commits_by_one_timeout() {
     history.run_writes(&mut cluster, &writers, BASKET, (100 * MILLISECOND, SECOND));
     cluster.remove_faults();
     history.check_convergence(&mut cluster);
+}
+
+#[test]
+fn routers_merge_the_announcements_and_lease_renewals_of_a_large_cluster() {
+    let [routed, direct] = [false, true].map(|is_direct| {
+        simulate_client_burst(ClientBurstOptions { node_count: 64, client_count: 1400, is_direct })
+    });
+    assert!(
+        2 * routed.announcement_message_count < direct.announcement_message_count
+            && 2 * routed.lease_message_count < direct.lease_message_count
+            && routed.max_announcement_time < 400 * MILLISECOND,
+        "{routed:?} {direct:?}"
+    );
 }

@@ -19,6 +19,7 @@ use rand::seq::IteratorRandom;
 use rumordb_types::{ClientId, NodeId};
 
 use super::read_leases::GrantedLeases;
+use super::routes::{find_routing_timeout, send_routed_request};
 use super::{
     ACTIVITY_DURATION, ANNOUNCEMENT_TIMEOUT, ClientMessage, OverdueNodes, REQUEST_TIMEOUT,
     compute_retry_delay, scale_timeout, send_message,
@@ -68,6 +69,8 @@ pub(super) struct Announcer {
     uninformed_nodes: BTreeMap<NodeId, u64>,
     /// The retries since all nodes were informed, or since a node has returned.
     retry_count: u32,
+    /// When the running round, which has used routers, is repeated directly.
+    repetition_time: Option<Duration>,
     /// When the running round is relayed to the nodes that have not replied.
     relay_time: Option<Duration>,
     /// The relays of the running round that have not replied, and when each is overdue. The reply of
@@ -149,16 +152,16 @@ impl Announcer {
     /// Renews the read lease of `node`, unless that is of an earlier boot, which had other clients.
     pub fn renew_lease(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         node: NodeId,
         id: u64,
         send_time: Duration,
-    ) {
-        if self.leases.has_granted_lease(node) {
+    ) -> Option<ClientMessage> {
+        self.leases.has_granted_lease(node).then(|| {
             let clients = self.list_unconfirmed_clients(&[node]);
             let end_time = self.leases.grant_lease(context, node, send_time);
-            send_message(context, node, ClientMessage::LeaseReply { id, end_time, clients });
-        }
+            ClientMessage::LeaseReply { id, end_time, clients }
+        })
     }
 
     pub fn expedite_retry(&mut self) {
@@ -175,6 +178,9 @@ impl Announcer {
                 let silent_nodes =
                     nodes.filter(|&node| overdue_nodes.is_silent(context, node)).collect();
                 self.start_round(context, &silent_nodes);
+            }
+            if self.repetition_time.take_if(|time| context.is_due(*time)).is_some() {
+                self.repeat_announcement(context);
             }
             if self.relay_time.take_if(|time| context.is_due(*time)).is_some() {
                 self.relay_through_mirrors(
@@ -205,7 +211,7 @@ impl Announcer {
             self.deadline = context.start_timer(compute_retry_delay(context, self.retry_count));
             self.retry_count += 1;
             self.uninformed_nodes.retain(|&node, _| !context.peers.states.removed.contains(node));
-            self.uninformed_nodes.keys().for_each(|&node| self.send_announcement(context, node));
+            self.repeat_announcement(context);
             let targets =
                 self.uninformed_nodes.keys().copied().sample(&mut context.random, RELAYS_PER_RETRY);
             let informed_nodes = context
@@ -249,8 +255,10 @@ impl Announcer {
             self.first_round_id = context.generate_id();
         }
         self.round_number += 1;
-        self.deadline = context.now + scale_timeout(context, ANNOUNCEMENT_TIMEOUT);
-        self.relay_time = Some(context.now + scale_timeout(context, REQUEST_TIMEOUT));
+        self.repetition_time = find_routing_timeout(context).map(|timeout| context.now + timeout);
+        let direct_send_time = self.repetition_time.unwrap_or(context.now);
+        self.deadline = direct_send_time + scale_timeout(context, ANNOUNCEMENT_TIMEOUT);
+        self.relay_time = Some(direct_send_time + scale_timeout(context, REQUEST_TIMEOUT));
         self.awaited_leases = self.leases.list_end_times(context);
         let nodes = context.peers.neighbors.iter().chain(self.awaited_leases.keys());
         let nodes: BTreeSet<_> = nodes.copied().collect();
@@ -258,18 +266,31 @@ impl Announcer {
             self.uninformed_nodes.entry(node).or_insert(self.round_number - 1);
         }
         self.relay_through_mirrors(context, silent_nodes);
-        nodes.into_iter().for_each(|node| self.send_announcement(context, node));
+        // Only a direct message ends the silence of a node.
+        for node in nodes {
+            let send =
+                if silent_nodes.contains(&node) { send_message } else { send_routed_request };
+            self.send_announcement(context, node, send);
+        }
     }
 
-    fn send_announcement(&self, context: &mut Context, node: NodeId) {
+    /// Repeats the announcement directly to the nodes that have not replied.
+    fn repeat_announcement(&self, context: &mut Context) {
+        for &node in self.uninformed_nodes.keys() {
+            self.send_announcement(context, node, send_message);
+        }
+    }
+
+    fn send_announcement(
+        &self,
+        context: &mut Context,
+        node: NodeId,
+        send: fn(&mut Context, NodeId, ClientMessage),
+    ) {
         if !context.peers.is_down(node) {
             let id = self.first_round_id.wrapping_add(self.round_number);
-            let clients = self.list_unconfirmed_clients(&[node]);
-            send_message(
-                context,
-                node,
-                ClientMessage::Announcement { id, clients, clock: context.read_clock() },
-            );
+            let (clients, clock) = (self.list_unconfirmed_clients(&[node]), context.read_clock());
+            send(context, node, ClientMessage::Announcement { id, clients, clock });
         }
     }
 }

@@ -15,7 +15,7 @@
 //! A client that writes at one node is in no directory entry of that node, and its
 //! statements there send no message. A node is *silent* if it is down, or has missed a deadline and sent
 //! no message since. No lookup waits for a silent node, and a first commit only until that node's
-//! lease has ended (`read_leases`).
+//! lease has ended (`read_leases`). In a large cluster, `routes` merges announcements and renewals.
 
 mod announcer;
 mod directory;
@@ -25,6 +25,7 @@ mod mirror_reports;
 mod mirrored;
 mod outages;
 mod read_leases;
+mod routes;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,6 +44,8 @@ use self::lookup::Lookup;
 use self::mirror_reports::MirrorReport;
 pub(super) use self::mirror_reports::MirrorReporter;
 pub(super) use self::mirrored::MirroredClients;
+use self::routes::send_through_router;
+pub(super) use self::routes::{ClientRoutes, RoutedMessage};
 pub use self::table::ClientTable;
 pub(super) use self::table::EVERY_CLIENT;
 use super::context::{Context, INTERNAL_REQUEST};
@@ -228,12 +231,46 @@ impl Clients {
     ) {
         self.overdue_nodes.0.remove(&sender);
         self.directory.outages.record_contact(sender);
+        self.process_message(context, view, (sender, None), message);
+    }
+
+    /// Handles the `messages` for this node, and passes the others on. They say nothing about the direct
+    /// links to their sources.
+    pub fn handle_routed_messages(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        router: NodeId,
+        messages: Vec<RoutedMessage>,
+    ) {
+        for routed in messages {
+            if routed.target != context.node {
+                routes::collect_message(context, routed);
+            } else if !context.peers.states.removed.contains(routed.source) {
+                self.process_message(context, view, (routed.source, Some(router)), routed.message);
+            }
+        }
+    }
+
+    /// Replies to a routed message through its `router`.
+    fn process_message(
+        &mut self,
+        context: &mut Context,
+        view: &View,
+        (sender, router): (NodeId, Option<NodeId>),
+        message: ClientMessage,
+    ) {
         match message {
             ClientMessage::Announcement { id, clients, clock } => {
                 context.record_clock_reading(sender, clock);
                 let writers = clients.into_iter().map(|client| (client, sender));
                 self.directory.add_writers(context, writers);
-                send_message(context, sender, ClientMessage::AnnouncementReply { id });
+                send_through_router(
+                    context,
+                    router,
+                    sender,
+                    ClientMessage::AnnouncementReply { id },
+                );
             }
             ClientMessage::RelayedAnnouncement { writer, mut targets, clients } => {
                 targets.retain(|&target| !context.peers.is_down(target));
@@ -273,7 +310,9 @@ impl Clients {
                 self.directory.handle_reply(sender, id, (unattributed, cursor), lease_end_time);
             }
             ClientMessage::LeaseRequest { id, send_time } => {
-                self.announcer.renew_lease(context, sender, id, send_time)
+                if let Some(reply) = self.announcer.renew_lease(context, sender, id, send_time) {
+                    send_through_router(context, router, sender, reply);
+                }
             }
             ClientMessage::LeaseReply { id, end_time, clients } => {
                 self.directory
@@ -407,6 +446,7 @@ impl Clients {
                 _ => context.send_response(request, Ok(Response::ClientToken(answer))),
             }
         }
+        routes::send_batches(context);
         answers
     }
 }

@@ -8,11 +8,12 @@
 //! background while clients without a token read there. A node whose lease ends becomes unknown, so
 //! reads name it in a notice before it acknowledges a write that they could miss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rumordb_types::NodeId;
 
+use super::routes::{find_routing_timeout, send_routed_request};
 use super::{ClientMessage, REQUEST_TIMEOUT, scale_timeout, send_message};
 use crate::protocol::context::Context;
 
@@ -29,6 +30,8 @@ pub(super) struct HeldLeases {
     /// The minimum of `end_times`.
     pub first_end_time: Duration,
     renewal_time: Duration,
+    /// When the last renewal is repeated directly, if it has used routers, and the nodes that have not replied.
+    repetition: Option<(Duration, BTreeSet<NodeId>)>,
     /// The deadline of a renewal that started late. Reads wait for it, and no lease is given up before.
     late_renewal_deadline: Duration,
 }
@@ -39,7 +42,8 @@ impl HeldLeases {
             id: context.generate_id(),
             end_times: BTreeMap::new(),
             first_end_time: Duration::MAX,
-            renewal_time: context.now + compute_renewal_interval(context),
+            renewal_time: context.now + compute_renewal_delay(context),
+            repetition: None,
             late_renewal_deadline: Duration::ZERO,
         }
     }
@@ -54,6 +58,7 @@ impl HeldLeases {
     pub fn extend_lease(&mut self, node: NodeId, id: u64, end_time: Duration) {
         if id == self.id && self.end_times.contains_key(&node) {
             self.add_lease(node, end_time);
+            self.repetition.iter_mut().for_each(|(_, nodes)| _ = nodes.remove(&node));
         }
     }
 
@@ -65,15 +70,19 @@ impl HeldLeases {
     /// returns all that have granted none.
     pub fn renew_leases(&mut self, context: &mut Context) -> Vec<NodeId> {
         let is_renewal_due = context.is_due(self.renewal_time);
+        let request = ClientMessage::LeaseRequest { id: self.id, send_time: context.now };
+        if let Some((_, nodes)) = self.repetition.take_if(|(time, _)| context.is_due(*time)) {
+            nodes.into_iter().for_each(|node| send_message(context, node, request.clone()));
+        }
         if is_renewal_due {
             if context.now > self.renewal_time + RENEWAL_SLACK {
-                self.late_renewal_deadline = context.now + scale_timeout(context, REQUEST_TIMEOUT);
+                self.late_renewal_deadline = context.now + compute_renewal_timeout(context);
             }
-            self.renewal_time = context.start_timer(compute_renewal_interval(context));
-            let (id, send_time) = (self.id, context.now);
-            for &node in self.end_times.keys() {
-                send_message(context, node, ClientMessage::LeaseRequest { id, send_time });
-            }
+            self.renewal_time = context.start_timer(compute_renewal_delay(context));
+            let nodes = self.end_times.keys().copied();
+            nodes.clone().for_each(|node| send_routed_request(context, node, request.clone()));
+            self.repetition = find_routing_timeout(context)
+                .map(|timeout| (context.start_timer(timeout), nodes.collect()));
         }
         if context.is_due(self.first_end_time.max(self.late_renewal_deadline)) {
             self.end_times.retain(|_, end_time| context.now < *end_time);
@@ -122,6 +131,18 @@ fn compute_renewal_interval(context: &Context) -> Duration {
     RENEWAL_INTERVAL + RENEWAL_INTERVAL_PER_NODE * context.peers.neighbors.len() as u32
 }
 
+/// Returns the time until the next renewal. Routers can merge only renewals that coincide, so those start
+/// at multiples of the interval on the wall clock.
+fn compute_renewal_delay(context: &Context) -> Duration {
+    let interval = compute_renewal_interval(context);
+    let phase = Duration::from_micros(context.unix_microseconds % interval.as_micros() as u64);
+    if find_routing_timeout(context).is_some() { interval - phase } else { interval }
+}
+
+fn compute_renewal_timeout(context: &Context) -> Duration {
+    find_routing_timeout(context).unwrap_or_default() + scale_timeout(context, REQUEST_TIMEOUT)
+}
+
 fn compute_duration(context: &Context) -> Duration {
-    compute_renewal_interval(context) + RENEWAL_SLACK + scale_timeout(context, REQUEST_TIMEOUT)
+    compute_renewal_interval(context) + RENEWAL_SLACK + compute_renewal_timeout(context)
 }

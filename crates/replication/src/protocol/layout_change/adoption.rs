@@ -83,6 +83,7 @@ impl Protocol {
 
         context.peers.adopt_topology(&context.topology);
         context.grid = Grid::new(context.node, &context.topology);
+        context.client_routes.adopt_topology(context.node, &context.topology);
         self.gossiper.adopt_topology(context, previous.versions);
         self.replicas.adopt_topology(context, stored);
         self.anti_entropy.adopt_replicas(context, &self.replicas);
