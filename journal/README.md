@@ -54,6 +54,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Key lists, increments and the read before a write](design/writes-by-key.md)
 - [Increments, skipped writes and defaults that were wrong at their limits](design/increments-without-their-row.md)
 - [Read-your-writes for clients without a token](design/clients-without-tokens.md)
+- [A burst of clients in a large cluster](design/client-bursts.md)
 - [Session tokens on pooled connections](design/pooled-connections.md)
 - [Store nodes, their receipts and the change stream](design/stores.md)
 - [1,400 stores at six gateways](design/store-fleet.md)

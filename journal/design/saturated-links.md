@@ -58,14 +58,38 @@ Simulated with 6 nodes and 3,000 rows/s, once each. The bandwidth is a multiple 
 The earlier figures are from before the simulator's fault was fixed, which may have made them worse.
 
 A cut of 24 hours at 10 rows/s cleared in 159 s over a link of 331 kB/s, against an expected 297 s. `region-cut --minutes 1440`, which also restarts two
-nodes each minute, had not ended after 40 minutes of CPU time, and was not investigated.
+nodes each minute, had not ended after 40 minutes of CPU time, for [another reason](../bugs/cluster/restarts-during-a-long-cut.md).
 
 With the remote mirror, a backlog can clear sooner than expected, because a saturated link suspends the remote copies.
 
+## Little spare bandwidth
+
+With 1.2 times the live traffic of 120 kB/s and near mirrors, the replicas never caught up. I had blamed 10 kB/s of gossip. A trace of the link by kind of message showed that the
+backlog itself cleared nearly in time, and two other causes.
+
+- **The last gap never closed.** Its pull delayed the forwards by over 1.8 s, so their sender withheld some, which left a new gap. Such small pulls and forwards without a prefix cost about a tenth more than
+  live deltas, which was half of the spare bandwidth. The replicas stayed 2 to 5 s behind.
+- **A long queue could become a collapse.** Late nodes counted as unknown, and each of their directory replies listed all clients again, at 20 to 30 kB/s. Replaced origins tripled the gossip to 50 kB/s. The backlog then grew.
+
+The runs below have a cut of 15 s, for an expected catch-up of 66 s, and end after 273 s. The first three columns are the time after which a forward is overdue, the time for which deltas count as
+on their way, and the time for which they are buffered. The fourth says whether buffered deltas also make later ones count as on their way.
+
+| overdue | delivery | buffering | after a gap too | other changes | catch-up, by seed |
+| --: | --: | --: | --- | --- | --- |
+| 1.8 s | 1 s | 5 s | no | | never |
+| 1.8 s | 1 or 3 s | 5 s | yes | | never |
+| 4.8 s | 3 s | 5 s | no; yes | | never; never, with a collapse |
+| 4.8 s | 1 s | 10 s | no | | 144 s, never |
+| 4.8 s | 1 s | 10 s | yes | | 92, 110 s |
+| 7.2 s | 3 s | 15 s | yes | | 81 s, never |
+| 4.8 s | 3 s | 10 s | yes | | 106, 81, 114 s |
+| **4.8 s** | **3 s** | **10 s** | **yes** | **directory cursors, and gossip twice a second on a slow link** | 62, 171, 56, 56, 56, 61 s |
+
+The cursors and the slower gossip were measured only together. The longer limits alone moved the failure between seeds, because they also lengthen the queue that starts the collapse. They cost 0.3 to 0.4 MB more queue on an overloaded link.
+
 ## What remains
 
-- With 1.2 times the live traffic of 120 kB/s and near mirrors, the replicas had not caught up after 360 s, against an expected 88 s. They converged 3 s after
-  the last write. A reconciliation adds about 10 kB/s of gossip and requests there, of 24 kB/s that are spare.
+- The run of 171 s had cleared most of its backlog in time, and then stayed several seconds behind. Keeping the compression prefixes of a lagging replica might give it the bandwidth to close the last gap.
 - If two regions lack the same rows, both can pull them from the third at the same time. That is the fastest way with a link for each pair of regions, and
   takes twice the bandwidth of a shared uplink.
 - The window of a pull still follows the configured speed, so a much slower link has a full queue while it reconciles.
