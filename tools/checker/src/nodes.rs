@@ -20,7 +20,7 @@ pub struct Node {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     Active,
-    /// Joining or draining.
+    /// Joining, draining or suspended.
     Changing,
     Removed,
 }

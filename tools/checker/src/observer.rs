@@ -130,9 +130,15 @@ pub async fn fetch_partitions(nodes: &NodeList) -> Result<Partitions> {
     let partitions: Partitions = replicas.into_group_map().into_iter().collect();
     ensure!(
         partitions.values().all(|replicas| replicas.len() == REPLICA_COUNT)
-            && partitions.values().flatten().copied().sorted().dedup().eq(nodes.list_members()),
+            && partitions
+                .values()
+                .flatten()
+                .copied()
+                .sorted()
+                .dedup()
+                .eq(nodes.list_active_nodes()),
         "the nodes {:?} have the replicas {partitions:?}",
-        nodes.list_members()
+        nodes.list_active_nodes()
     );
     Ok(partitions)
 }

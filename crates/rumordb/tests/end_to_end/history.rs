@@ -42,6 +42,12 @@ async fn promises_hold_while_the_cluster_grows_and_shrinks() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_a_node_is_suspended_and_returns() {
+    let summary = check_run(4, vec![FaultKind::Kill, FaultKind::Suspension], Vec::new(), 0).await;
+    assert!(summary.counts["nodes in layout change Resume"] > 0);
+}
+
 /// Asserts that a run has all kinds of events, and no violation.
 async fn check_run(
     node_count: u16,

@@ -360,12 +360,13 @@ impl FaultContext<'_> {
         change.end_time.is_some_and(|time| time < self.earliest_time)
     }
 
-    /// Returns whether the node is joining or draining, or was added and has lost its disk.
+    /// Returns whether the node is joining, returning or draining, or was added and has lost its disk.
     fn may_be_outside_layout(&self) -> bool {
         self.history.layout_changes.iter().any(|change| {
             let has_lost_layout =
                 change.action == LayoutAction::Add && self.has_own_fault(FaultKind::affects_disk);
             change.nodes.contains(&self.operation.node)
+                && change.action != LayoutAction::Suspend
                 && change.start_time <= self.operation.end_time
                 && (!self.has_ended(change) || has_lost_layout)
         })

@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use super::FaultInjector;
 use crate::client::Recorder;
 use crate::history::{
-    FaultKind, LayoutAction, LayoutChange, REPLICA_COUNT, ReplicaSample, StoredReplica,
+    Fault, FaultKind, LayoutAction, LayoutChange, REPLICA_COUNT, ReplicaSample, StoredReplica,
 };
+use crate::network::{heal_network, partition_network};
 use crate::nodes::{NodeList, Role};
 use crate::observer::{
     check_answers_are_empty, check_nodes_are_up, fetch_partitions, open_connection,
@@ -90,6 +91,38 @@ impl FaultInjector<'_> {
         self.start_layout_change(action, 1).await
     }
 
+    /// Cuts a node off until the others have rebuilt its replicas. Its return continues during later faults.
+    pub(super) async fn suspend_and_resume_node(&mut self) -> Result<bool> {
+        if !(self.finish_layout_change().await?
+            && self.wait_for_recovery().await
+            && self
+                .wait_until(async || record_sample(&self.cluster.nodes, self.recorder).await)
+                .await)
+        {
+            return Ok(false);
+        }
+        let members = self.cluster.nodes.list_members();
+        if members.len() <= REPLICA_COUNT {
+            return Ok(true);
+        }
+        let [node, coordinator] = members.sample_array(&mut self.random).context("no two nodes")?;
+        let fault = Fault::new(FaultKind::Partition, vec![node], self.recorder.get_time());
+        self.record_layout_change(LayoutAction::Suspend, vec![node], fault.start_time);
+        partition_network(self.cluster, self.namespace, &fault).await?;
+        let sql = format!("CALL rumordb.suspend_node('{}')", self.cluster.get_name(node));
+        let coordinator = self.cluster.nodes.get_node(coordinator);
+        let suspend =
+            async || Ok(open_connection(&coordinator).await?.query_rows(&sql).await.map(drop)?);
+        let is_rebuilt = self.wait_until(suspend).await && self.finish_layout_change().await?;
+        if is_rebuilt {
+            self.sleep_randomly(1.0).await;
+            self.record_layout_change(LayoutAction::Resume, vec![node], self.recorder.get_time());
+        }
+        heal_network(self.cluster, self.namespace).await?;
+        self.end_fault(Fault { detail: "suspended".into(), ..fault });
+        Ok(is_rebuilt)
+    }
+
     pub(super) fn is_removing_dead_node(&self) -> bool {
         get_running_change(self.recorder)
             .is_some_and(|change| change.action == LayoutAction::RemoveDead)
@@ -103,7 +136,10 @@ impl FaultInjector<'_> {
         }
         let LayoutChange { action, nodes, start_time, .. } = change;
         match action {
-            LayoutAction::Add => self.cluster.nodes.set_role(&nodes, Role::Active),
+            LayoutAction::Add | LayoutAction::Resume => {
+                self.cluster.nodes.set_role(&nodes, Role::Active)
+            }
+            LayoutAction::Suspend => {}
             LayoutAction::Drain => {
                 let kill_time = self.recorder.get_time();
                 self.destroy_nodes(&nodes).await?;
@@ -114,10 +150,12 @@ impl FaultInjector<'_> {
             }
         }
         let record_partitions = async || {
-            if action != LayoutAction::Add {
+            if matches!(action, LayoutAction::Drain | LayoutAction::RemoveDead) {
                 self.cluster.run_rumordb(&self.format_removal(action, &nodes)).await?;
             }
-            check_nodes_are_up(&self.cluster.nodes).await?;
+            if action != LayoutAction::Suspend {
+                check_nodes_are_up(&self.cluster.nodes).await?;
+            }
             record_sample(&self.cluster.nodes, self.recorder).await?;
             let partitions = fetch_partitions(&self.cluster.nodes).await?;
             self.recorder.lock_history().partitions = partitions;
@@ -146,35 +184,36 @@ impl FaultInjector<'_> {
         } else {
             self.choose_removed_nodes(count)
         };
-        self.cluster.nodes.set_role(&nodes, Role::Changing);
-        let previous_partitions = self.recorder.lock_history().partitions.clone();
-        let change = LayoutChange {
-            action,
-            nodes: nodes.clone(),
-            start_time,
-            end_time: None,
-            previous_partitions,
-        };
-        self.recorder.lock_history().layout_changes.push(change);
+        self.record_layout_change(action, nodes.clone(), start_time);
         match action {
             LayoutAction::Add => {
                 self.start_nodes(&nodes).await?;
                 self.record_fault(FaultKind::Kill, nodes, start_time, "the first start".into());
                 return Ok(true);
             }
-            LayoutAction::Drain => {}
             LayoutAction::RemoveDead => self.destroy_nodes(&nodes).await?,
+            _ => {}
         }
         // A node cannot be declared dead before it is reported as down.
         let arguments = self.format_removal(action, &nodes) + " --no-wait";
         Ok(self.wait_until(async || self.cluster.run_rumordb(&arguments).await).await)
     }
 
+    fn record_layout_change(&self, action: LayoutAction, nodes: Vec<usize>, start_time: u64) {
+        self.cluster.nodes.set_role(&nodes, Role::Changing);
+        let mut history = self.recorder.lock_history();
+        let previous_partitions = history.partitions.clone();
+        let change =
+            LayoutChange { action, nodes, start_time, end_time: None, previous_partitions };
+        history.layout_changes.push(change);
+    }
+
     /// Fails unless every active node knows the result of `change`.
     async fn check_layout_is_stable(&self, change: &LayoutChange) -> Result<()> {
         let names = change.nodes.iter().map(|&node| self.cluster.get_name(node)).join("'), ('");
         let condition = match change.action {
-            LayoutAction::Add => "role = 'active'",
+            LayoutAction::Add | LayoutAction::Resume => "role = 'active'",
+            LayoutAction::Suspend => "role = 'suspended' AND partition_count = 0",
             _ => "role IN ('removed', 'dead') AND partition_count = 0",
         };
         let sql = format!(

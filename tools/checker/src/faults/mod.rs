@@ -97,6 +97,7 @@ impl FaultInjector<'_> {
         let Some(kind) = kind else { return Ok(true) };
         match kind {
             FaultKind::LayoutChange => self.start_random_layout_change().await,
+            FaultKind::Suspension => self.suspend_and_resume_node().await,
             FaultKind::RollingRestart => self.restart_each_node().await,
             FaultKind::SaturatedLink => self.saturate_link().await.map(|()| true),
             FaultKind::DestroyedRegion => self.destroy_region().await,

@@ -54,6 +54,8 @@ pub enum FaultKind {
     RollingRestart,
     /// Nodes are added, drained or removed as dead, while the other faults continue
     LayoutChange,
+    /// A node is cut off until its replicas are rebuilt, and returns while the other faults continue
+    Suspension,
     /// A crash that drops unsynced writes and leaves connections open; only injected externally
     #[value(skip)]
     PowerLoss,
@@ -101,6 +103,10 @@ pub(crate) enum LayoutAction {
     Drain,
     /// Removes a node whose disk has been destroyed.
     RemoveDead,
+    /// Rebuilds the replicas of a node that is cut off, and still serves its clients.
+    Suspend,
+    /// Gives that node replicas again.
+    Resume,
 }
 
 /// The rows of `system.stored_replicas` at one node, just before or during a layout change.
