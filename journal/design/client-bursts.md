@@ -32,3 +32,11 @@ The rejected options were only reasoned through. The reports on mirrors still tr
 I had expected the first version to suffice. But a router that forwards 50 times a second has only one or two announcements each time. Lease renewals merge at once, because they start at the same wall-clock times.
 
 The cost is the latency of a first commit that directly follows its connection: 40 ms more in a quiet cluster, and up to 250 ms more in a burst. A cluster of fewer than 48 nodes uses no routers.
+
+On processes, 60 nodes of one thread ran once before and once after both changes, on a machine with a load average near 300. `rumordb-bench drive --seconds 12 --rows-per-second 1500 --queries-per-second 0.5`
+opened its 1,400 connections. The 300 processes were not run again.
+
+| | control messages of a node | their kB | CPU seconds of all nodes | duration of the run |
+| --- | --: | --: | --: | --: |
+| before | 6,966 | 1,694 | 79 | 21.5 s |
+| after | 2,755 | 561 | 64 | 16.5 s |

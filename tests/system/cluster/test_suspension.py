@@ -5,7 +5,7 @@ import shutil
 import time
 from pathlib import Path
 
-from support.cluster import fetch_rows, fetch_value, is_ready, run_admin, wait_until
+from support.cluster import fetch_rows, fetch_value, get_node_paths, is_ready, run_admin, wait_until
 from support.connections import connect_with_token
 from support.erasure import find_files
 from support.node_states import wait_for_equal_digests, wait_for_node_state
@@ -207,3 +207,21 @@ def test_removal_of_a_suspended_node_ends_its_notice(start_cluster):
     query = "SELECT max(lag_seconds) FROM system.replication_lag"
     wait_until(lambda: fetch_value(connection, query) == 0)
     assert fetch_member(connection, "n5") == ("dead", "stable", 0)
+
+
+def test_new_cluster_takes_ddl_after_the_late_start_of_a_suspended_node(start_cluster, spawn_node):
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    shorten_suspension_timeout(cluster)
+    cluster.kill_nodes()
+    for node in cluster.nodes:
+        shutil.rmtree(node["data_directory"])
+    for index in range(5):
+        spawn_node(*get_node_paths(cluster, index))
+    log_paths = [get_node_paths(cluster, index)[1] for index in range(5)]
+    wait_until(lambda: any("suspending a node" in path.read_text() for path in log_paths), 60)
+
+    spawn_node(*get_node_paths(cluster, 5))
+    wait_until(lambda: all(map(is_ready, cluster.nodes)), 90, "all nodes are ready")
+    cluster.run_statements(*CREATE_SALES)
+    wait_for_return(cluster, cluster.connect(0), 5)
+    assert fetch_value(cluster.connect(5), "SELECT count(*) FROM sales") == 1000
