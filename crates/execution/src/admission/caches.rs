@@ -2,6 +2,7 @@
 //!
 //! The process keeps a *headroom* of free memory for as long as the caches can supply it. Each cache
 //! gives up the same fraction of its size, and may grow again once more than the headroom is free.
+//! If the caches cannot supply even the smaller *spill headroom*, the [`SpillableBuffers`] move to disk.
 
 use std::fmt;
 use std::sync::{Arc, Weak};
@@ -12,9 +13,12 @@ use parking_lot::Mutex;
 use rumordb_types::ReclaimableCache;
 
 use super::ProcessMemory;
+use super::buffers::SpillableBuffers;
 
 /// The headroom, as a divisor of the memory limit of queries.
 const HEADROOM_DIVISOR: usize = 4;
+/// The free memory that whatever can be spilled leaves to unreserved allocations, as such a divisor.
+const SPILL_HEADROOM_DIVISOR: usize = 5;
 /// The total size that the caches keep for the key filters of writes, as such a divisor.
 const MIN_CACHE_SIZE_DIVISOR: usize = 16;
 /// A running query can still hold an evicted entry, so the headroom is restored only this often.
@@ -25,6 +29,7 @@ pub(crate) struct CacheGovernor {
     process: Option<Arc<dyn ProcessMemory>>,
     query_memory_limit: usize,
     caches: Mutex<Vec<Weak<dyn ReclaimableCache>>>,
+    pub buffers: SpillableBuffers,
     /// When the caches were last shrunk, or `None` if they have no limit.
     shrink_time: Mutex<Option<Instant>>,
 }
@@ -35,6 +40,7 @@ impl CacheGovernor {
             process,
             query_memory_limit,
             caches: Mutex::default(),
+            buffers: SpillableBuffers::default(),
             shrink_time: Mutex::default(),
         }
     }
@@ -49,10 +55,25 @@ impl CacheGovernor {
         total_size.saturating_sub(self.query_memory_limit / MIN_CACHE_SIZE_DIVISOR)
     }
 
-    /// Shrinks the caches so that `required_size` bytes and the headroom are free, as far as they can.
-    /// Returns the bytes by which queries may then let the process grow.
+    /// Returns the bytes of the spill headroom.
+    pub fn get_spill_headroom(&self) -> usize {
+        self.query_memory_limit / SPILL_HEADROOM_DIVISOR
+    }
+
+    /// Shrinks the caches, and then spills buffers, so that `required_size` bytes and the headroom are
+    /// free, as far as they can. Returns the bytes by which queries may then let the process grow.
     pub fn reclaim_memory(&self, required_size: usize) -> usize {
         let Some(process) = &self.process else { return usize::MAX };
+        let free_size = self.reclaim_caches(process.as_ref(), required_size);
+        let target_size = required_size.saturating_add(self.get_spill_headroom());
+        if free_size >= target_size || !self.buffers.spill_buffers(target_size - free_size) {
+            return free_size;
+        }
+        process.release_free_memory();
+        process.measure_free_size()
+    }
+
+    fn reclaim_caches(&self, process: &dyn ProcessMemory, required_size: usize) -> usize {
         let (free_size, headroom) =
             (process.measure_free_size(), self.query_memory_limit / HEADROOM_DIVISOR);
         let target_size = required_size.saturating_add(headroom);

@@ -6,6 +6,7 @@
 //! a thread of its own repeats that review, since the query threads may be idle. The memory of
 //! [`caches`] counts as free, because they shrink when queries need it.
 
+mod buffers;
 mod caches;
 mod policy;
 mod priority;
@@ -23,6 +24,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_types::SqlResult;
 
+pub(crate) use self::buffers::SpillableBuffer;
 pub(crate) use self::caches::CacheGovernor;
 use self::policy::*;
 pub(crate) use self::priority::TaskPriority;
@@ -35,8 +37,6 @@ use crate::QueryId;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
 /// The time that an evicted query has to free its memory, before the next one is evicted.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
-/// The free memory of the process below which operators spill, as a divisor of the limit of queries.
-const SPILL_HEADROOM_DIVISOR: usize = 5;
 
 /// The memory of the process that a node runs in.
 pub trait ProcessMemory: Debug + Send + Sync {
@@ -121,7 +121,7 @@ impl Admission {
     /// spilled should be. Operators allocate the rest without a reservation.
     pub fn is_process_nearly_full(&self) -> bool {
         let free_size = self.node_memory.process_free_size.load(Relaxed);
-        free_size < self.node_memory.limit / SPILL_HEADROOM_DIVISOR
+        free_size < self.get_caches().get_spill_headroom()
     }
 
     /// Returns the number of queries that hold anything on this node, and of those that are paused.

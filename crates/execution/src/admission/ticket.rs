@@ -16,6 +16,10 @@ use super::policy::{Usage, compute_small_size};
 use super::roles::RoleTurn;
 use super::{Admission, CacheGovernor, ResourceShare};
 
+/// An operator keeps this share of the pool, as a divisor, for as long as any memory is free. Smaller
+/// spills would be too many to merge.
+const MIN_SPILLED_SIZE_DIVISOR: usize = 32;
+
 /// The memory that all queries and transactions of a node share.
 #[derive(Debug)]
 pub(super) struct NodeMemory {
@@ -34,9 +38,20 @@ impl NodeMemory {
         free_size
     }
 
-    /// Returns whether the process can grow by `size` bytes, if necessary at the cost of its caches.
-    fn can_allocate(&self, size: usize) -> bool {
-        size <= self.process_free_size.load(Relaxed) || size <= self.reclaim_memory(size)
+    /// Returns whether the process can grow by `size` bytes and keep `headroom` free, if necessary at
+    /// the cost of its caches.
+    fn can_allocate(&self, size: usize, headroom: usize) -> bool {
+        let total_size = size.saturating_add(headroom);
+        total_size <= self.process_free_size.load(Relaxed)
+            || total_size <= self.reclaim_memory(size)
+    }
+
+    /// Returns whether the pool stays within `max_size` after it has grown by `size`, if necessary
+    /// at the cost of its spillable buffers.
+    fn can_reserve(&self, size: usize, max_size: usize) -> bool {
+        let measure_excess = || self.pool.reserved().saturating_add(size).saturating_sub(max_size);
+        let excess = measure_excess();
+        excess == 0 || self.caches.buffers.spill_buffers(excess) && measure_excess() == 0
     }
 }
 
@@ -193,16 +208,22 @@ impl Ticket {
     }
 
     /// The last eighth of the pool is for transactions, and half of it also for small queries.
-    /// Operators that can spill do so earlier, and leave the rest to those that cannot.
+    /// Operators that can spill do so earlier. They leave the rest of the pool to those that cannot,
+    /// and the spill headroom of the process to the batches that nobody reserves.
     fn has_room(&self, reservation: &MemoryReservation, additional: usize) -> bool {
         let memory = &self.admission.node_memory;
-        let (pool_size, limit) = (memory.pool.reserved() + additional, memory.limit);
+        let (limit, can_spill) = (memory.limit, reservation.consumer().can_spill());
         if self.reserved() + additional <= compute_small_size(limit) {
-            pool_size <= limit / 16 * 15
-        } else if reservation.consumer().can_spill() && reservation.size() > limit / 16 {
-            pool_size <= limit / 8 * 5 && memory.can_allocate(additional + reservation.size())
+            memory.can_reserve(additional, limit / 16 * 15)
+        } else if can_spill && reservation.size() > limit / MIN_SPILLED_SIZE_DIVISOR {
+            // What the operator has reserved may not be resident yet, such as the copy for a sort.
+            let (size, headroom) =
+                (additional + reservation.size(), memory.caches.get_spill_headroom());
+            let eighths = if reservation.size() > limit / 16 { 5 } else { 7 };
+            memory.can_reserve(additional, limit / 8 * eighths)
+                && memory.can_allocate(size, headroom)
         } else {
-            pool_size <= limit / 8 * 7 && memory.can_allocate(additional)
+            memory.can_reserve(additional, limit / 8 * 7) && memory.can_allocate(additional, 0)
         }
     }
 }
