@@ -29,7 +29,7 @@ use rumordb_sql::{
 use crate::yield_periodically;
 
 /// Constants of up to this size stay within [`MAX_UNRESERVED_SIZE`] in a batch of 8,192 rows.
-const SMALL_CONSTANT_SIZE: usize = MAX_UNRESERVED_SIZE / 8192;
+pub const SMALL_CONSTANT_SIZE: usize = MAX_UNRESERVED_SIZE / 8192;
 
 /// The part of a value that a window function may copy without a check. The input is then of similar size.
 const SMALL_WINDOW_VALUE_SIZE: usize = 2048;
@@ -76,8 +76,8 @@ pub fn list_byte_offsets(array: &dyn Array) -> Option<arrow::buffer::ScalarBuffe
 /// Like [`list_byte_offsets`], but returns `None` if no value of `array` can make a batch large.
 pub fn list_large_value_offsets(array: &dyn Array) -> Option<arrow::buffer::ScalarBuffer<i32>> {
     list_byte_offsets(array).filter(|offsets| {
-        let sizes = offsets[1..].iter().zip(offsets).map(|(end, start)| end - start);
-        sizes.fold(0, i32::max) as usize > SMALL_CONSTANT_SIZE
+        let is_large = |(end, start): (&i32, &i32)| end - start > SMALL_CONSTANT_SIZE as i32;
+        offsets[1..].iter().zip(&offsets[..]).map(is_large).fold(false, |any, one| any | one)
     })
 }
 

@@ -47,6 +47,9 @@ pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
         if let Some(input) = sliced_input {
             node = replace_children_if_necessary(node, vec![Arc::new(input)])?;
         }
+        if let Some(aggregate) = aggregate::replace_text_extremes(&node)? {
+            return Ok(Transformed::yes(aggregate));
+        }
         let converters = [aggregate::convert_plan, sort::convert_plan, window::convert_plan];
         Ok(match converters.iter().find_map(|convert_plan| convert_plan(&node)) {
             Some(operator) => {

@@ -43,7 +43,7 @@ pub fn convert_plan(plan: &Arc<dyn ExecutionPlan>) -> Option<Operator> {
         let (sort, mut batches) = (sort.clone(), input.read_batches()?);
         if let Some(limit) = limit {
             let filter = RankFilter::for_limit(sort.expr().to_vec(), limit);
-            batches = filter.filter_stream(batches, &input.context);
+            batches = Arc::new(filter).filter_stream(batches, &input.context);
         }
         let sorted_batches = async_try_stream(move |mut emitter| async move {
             emit_sorted_rows(sort, input, batches, &mut emitter).await
@@ -72,10 +72,7 @@ async fn emit_sorted_rows(
     drop(batches);
     let rows = buffer.concatenate_batches(&sort.schema())?;
     let (sorted_rows, _) = sort_rows(&rows, sort.expr())?;
-    for indices in sorted_rows {
-        emit_rows(&rows, &indices, emitter).await?;
-    }
-    Ok(())
+    emit_rows(&rows, sorted_rows, emitter).await
 }
 
 /// Adds `batch` to `buffer`, and returns whether there is enough memory to sort all its rows.
@@ -98,18 +95,20 @@ pub fn evaluate_sort_key(rows: &RecordBatch, key: &PhysicalSortExpr) -> SqlResul
     convert_key(&evaluate_expression(&key.expr, rows).map_err(convert_error)?)
 }
 
-/// Emits the `rows` with `indices`, in batches with a bounded amount of text.
+/// Emits the `rows` with each list of `index_lists`, in batches with a bounded amount of text.
 pub async fn emit_rows(
     rows: &RecordBatch,
-    indices: &[u32],
+    index_lists: impl Iterator<Item = impl AsRef<[u32]>>,
     emitter: &mut BatchEmitter,
 ) -> SqlResult<()> {
-    let mut sizes = RowSizes::new(indices.len());
-    for offsets in rows.columns().iter().filter_map(|column| list_large_value_offsets(column)) {
-        sizes.add_values(&offsets, indices);
-    }
-    for slice in sizes.split_rows() {
-        emitter.emit(take_rows(rows, &indices[slice.offset..][..slice.row_count])?).await;
+    let columns = rows.columns().iter();
+    let large_columns = Vec::from_iter(columns.filter_map(|one| list_large_value_offsets(one)));
+    for indices in index_lists {
+        let (indices, mut sizes) = (indices.as_ref(), RowSizes::new(indices.as_ref().len()));
+        large_columns.iter().for_each(|offsets| sizes.add_values(offsets, indices));
+        for slice in sizes.split_rows() {
+            emitter.emit(take_rows(rows, &indices[slice.offset..][..slice.row_count])?).await;
+        }
     }
     Ok(())
 }

@@ -23,8 +23,7 @@ const MAX_MERGED_SLOT_COUNT: u128 = 1 << 18;
 const INITIAL_SLOT_BUDGET: u128 = 1 << 12;
 /// The group count from which a window is passed on without hashing.
 const MAX_HASHED_WINDOW_GROUP_COUNT: usize = 1 << 10;
-/// The group count at which the hash table is passed on.
-const MAX_TABLE_GROUP_COUNT: usize = 1 << 16;
+const DEFAULT_TABLE_GROUP_COUNT: usize = 1 << 16;
 
 /// Partial results. A group can occur several times.
 #[derive(Clone, Debug)]
@@ -126,6 +125,8 @@ pub struct PartialAggregator {
     key_count: usize,
     functions: Vec<AggregateFunction>,
     max_slot_count: u128,
+    /// The group count at which the hash table is passed on.
+    pub(crate) max_table_group_count: usize,
     window: Option<DenseWindow>,
     /// Opening a window costs time per slot, so the slots of all windows are limited by the rows.
     slot_budget: u128,
@@ -143,6 +144,7 @@ impl PartialAggregator {
         Self {
             key_count,
             max_slot_count: max_slot_count.into(),
+            max_table_group_count: DEFAULT_TABLE_GROUP_COUNT,
             window: None,
             slot_budget: INITIAL_SLOT_BUDGET,
             hashed_groups: HashedGroups::new(key_count, &functions),
@@ -189,7 +191,7 @@ impl PartialAggregator {
         }
         self.hashed_groups.add_groups(&groups)?;
         let group_count = self.hashed_groups.table.get_group_count();
-        if group_count >= MAX_TABLE_GROUP_COUNT {
+        if group_count >= self.max_table_group_count {
             self.is_hashing_enabled = self.hashed_groups.added_group_count >= 3 * group_count;
             self.finish_table();
         }
@@ -245,13 +247,12 @@ impl PartialAggregator {
     }
 
     fn close_window(&mut self) -> SqlResult<()> {
-        match self.window.take().map(|window| window.read_groups()) {
-            Some(groups) if groups.group_count < MAX_HASHED_WINDOW_GROUP_COUNT => {
-                self.merge_groups(groups)?
-            }
-            Some(groups) => self.pass_groups_on(groups),
-            None => {}
+        let Some(window) = self.window.take() else { return Ok(()) };
+        let groups = window.read_groups();
+        if window.has_copies() || groups.group_count < MAX_HASHED_WINDOW_GROUP_COUNT {
+            return self.merge_groups(groups);
         }
+        self.pass_groups_on(groups);
         Ok(())
     }
 

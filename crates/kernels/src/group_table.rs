@@ -158,11 +158,6 @@ impl GroupTable {
         (ids, list_set_bits(&pack_flags(&is_new)))
     }
 
-    /// Returns the id of the group with `keys`. No key of the table may be NULL.
-    pub(crate) fn find_id(&self, keys: &[i64]) -> Option<u32> {
-        self.find_group(keys.iter().copied().fold(0, mix_value), |index| keys[index]).ok()
-    }
-
     /// Returns the id of the group whose columns have the results of `get_value`, or else the
     /// position of an empty entry for it.
     fn find_group(&self, hash: u64, get_value: impl Fn(usize) -> i64) -> Result<u32, usize> {

@@ -1,4 +1,4 @@
-//! Dense ids for values of any type. A short value is hashed and compared as two integers.
+//! Dense ids for values of any type. A short value is hashed and compared as one integer.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -7,20 +7,21 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, StringArray, UInt32Array, new_empty_array,
     new_null_array,
 };
+use arrow::buffer::NullBuffer;
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use hashbrown::{DefaultHashBuilder, HashTable};
+use rumordb_segment::gather_bytes;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use crate::group_table::GroupTable;
-use crate::loops::gather_values;
-use crate::take::{gather_bytes, take_array};
+use crate::loops::{gather_values, replace_unset_values, zip_values};
+use crate::short_values::{LONG_WORD, ShortValues, pack_word, unpack_words};
+use crate::take::take_array;
 use crate::vector::IntegerVector;
 
-/// The last of 16 bytes holds the length.
-const MAX_SHORT_LENGTH: usize = 15;
-const UNASSIGNED_ID: u32 = u32::MAX;
+/// The words of more values than this do not fit in a core's cache.
+const MAX_UNPACKED_COUNT: usize = 1 << 16;
 
 /// Assigns the ids 0, 1, ... to distinct values in the order of their first occurrence.
 #[derive(Debug)]
@@ -30,9 +31,7 @@ pub struct ValueInterner {
     bytes: Vec<u8>,
     /// The start of each id's value in `bytes`, and then their end.
     offsets: Vec<u64>,
-    short_values: GroupTable,
-    /// The id of each group of `short_values`.
-    short_ids: Vec<u32>,
+    short_values: ShortValues,
     /// The id of each other value, and the upper half of its hash.
     long_ids: HashTable<(u32, u32)>,
     hasher: DefaultHashBuilder,
@@ -51,8 +50,7 @@ impl ValueInterner {
             converter,
             bytes: Vec::new(),
             offsets: vec![0],
-            short_values: GroupTable::new(2),
-            short_ids: Vec::new(),
+            short_values: ShortValues::default(),
             long_ids: HashTable::new(),
             hasher: DefaultHashBuilder::default(),
             decoded_values: new_empty_array(data_type),
@@ -62,62 +60,54 @@ impl ValueInterner {
     /// Returns the id of each value of `array`, and NULL for each NULL.
     pub fn intern_values(&mut self, array: &ArrayRef) -> SqlResult<IntegerVector> {
         let (values, nulls) = (self.convert_to_bytes(array)?, array.logical_nulls());
-        let groups = self.group_short_values(&values);
-        let mut ids = gather_values(&self.short_ids, &groups, |id| id);
-        let mut groups = groups.into_iter();
-        let Self { bytes, offsets, short_ids, long_ids, hasher, .. } = self;
-        let intern_value = |index| {
-            let value = values.value(index);
-            let group = if value.len() <= MAX_SHORT_LENGTH { groups.next() } else { None };
-            if nulls.as_ref().is_some_and(|nulls| nulls.is_null(index)) {
-                return 0;
-            }
-            if let Some(id) = group.map(|group| &mut short_ids[group as usize]) {
-                if *id == UNASSIGNED_ID {
-                    *id = append_value(bytes, offsets, value);
-                }
-                return *id;
-            }
-            let hash = (hasher.hash_one(value) >> 32) as u32;
-            let is_equal = |&(id, other_hash): &_| {
-                other_hash == hash && get_slice(bytes, offsets, id as usize) == value
+        /// No value has this word, because its length is above 15 and it is not [`LONG_WORD`].
+        const NULL_WORD: u128 = LONG_WORD - 1;
+        let (data, bounds) = (values.value_data(), values.value_offsets());
+        let mut words = zip_values(&bounds[..values.len()], &bounds[1..], move |start, end| {
+            pack_word(&data[start as usize..], (end - start) as usize)
+        });
+        if let Some(nulls) = &nulls {
+            replace_unset_values(&mut words, nulls.inner(), NULL_WORD);
+        }
+        let mut ids = vec![0; words.len()];
+        for (row, (id, &word)) in ids.iter_mut().zip(&words).enumerate() {
+            self.short_values.prefetch_words(&words[row..]);
+            *id = match word {
+                NULL_WORD => 0,
+                LONG_WORD => self.intern_long_value(values.value(row)),
+                _ => self.short_values.find_id(word).unwrap_or_else(|position| {
+                    self.add_short_value(position, word, values.value(row))
+                }),
             };
-            let entry = long_ids.entry(widen_hash(hash), is_equal, |&(_, hash)| widen_hash(hash));
-            entry.or_insert_with(|| (append_value(bytes, offsets, value), hash)).get().0
-        };
-        if ids.len() < array.len() || ids.contains(&UNASSIGNED_ID) {
-            ids = (0..array.len()).map(intern_value).collect();
         }
         let max_id = self.get_value_count().saturating_sub(1) as u32;
         Ok(IntegerVector::from_offsets(ids, 0, 1, max_id).with_nulls(nulls))
     }
 
-    /// Returns the group of each of `values` that is short.
-    fn group_short_values(&mut self, values: &BinaryArray) -> Vec<u32> {
-        let mut columns = [(); 2].map(|()| Vec::with_capacity(values.len()));
-        for bounds in values.value_offsets().windows(2) {
-            if let Some([low, high]) = pack_short_value(
-                &values.values()[bounds[0] as usize..],
-                (bounds[1] - bounds[0]) as usize,
-            ) {
-                columns[0].push(low);
-                columns[1].push(high);
-            }
-        }
-        let groups = self
-            .short_values
-            .assign_ids(columns[0].len(), &columns.map(IntegerVector::from_integers));
-        self.short_ids.resize(self.short_values.get_group_count(), UNASSIGNED_ID);
-        groups
+    #[inline(never)]
+    fn add_short_value(&mut self, position: usize, word: u128, value: &[u8]) -> u32 {
+        let id = append_value(&mut self.bytes, &mut self.offsets, value);
+        self.short_values.insert_word(position, word, id);
+        id
+    }
+
+    #[inline(never)]
+    fn intern_long_value(&mut self, value: &[u8]) -> u32 {
+        let Self { bytes, offsets, long_ids, hasher, .. } = self;
+        let hash = (hasher.hash_one(value) >> 32) as u32;
+        let is_equal = |&(id, other_hash): &_| {
+            other_hash == hash && get_slice(bytes, offsets, id as usize) == value
+        };
+        let entry = long_ids.entry(widen_hash(hash), is_equal, |&(_, hash)| widen_hash(hash));
+        entry.or_insert_with(|| (append_value(bytes, offsets, value), hash)).get().0
     }
 
     /// Returns the id of each value of `array`, or `None` for NULL and for a value without one.
     pub fn find_ids(&self, array: &ArrayRef) -> SqlResult<Vec<Option<u32>>> {
         let find_id = |value: Option<&[u8]>| {
             let value = value?;
-            if let Some(key) = pack_short_value(value, value.len()) {
-                return Some(self.short_ids[self.short_values.find_id(&key)? as usize])
-                    .filter(|&id| id != UNASSIGNED_ID);
+            if let word @ ..LONG_WORD = pack_word(value, value.len()) {
+                return self.short_values.find_id(word).ok();
             }
             let is_equal =
                 |&(id, _): &_| get_slice(&self.bytes, &self.offsets, id as usize) == value;
@@ -146,7 +136,7 @@ impl ValueInterner {
         }
         let new_ids =
             Vec::from_iter(self.decoded_values.len() as u32..self.get_value_count() as u32);
-        let new_values = self.decode_values(&new_ids)?;
+        let new_values = self.decode_values(&new_ids, None)?;
         self.decoded_values = match self.decoded_values.is_empty() {
             true => new_values,
             false => concat(&[&self.decoded_values, &new_values])?,
@@ -156,10 +146,14 @@ impl ValueInterner {
 
     /// Returns the value of each of `ids`, without keeping a second copy of all values.
     pub fn decode_ids(&self, ids: &IntegerVector) -> SqlResult<ArrayRef> {
-        let valid_ids =
-            ids.nulls.as_ref().map_or(ids.clone(), |nulls| ids.filter_values(nulls.inner()));
-        let values = self.decode_values(&valid_ids.to_indices(0, 0))?;
-        let Some(nulls) = &ids.nulls else { return Ok(values) };
+        let (Some(nulls), Some(_)) = (&ids.nulls, &self.converter) else {
+            return match ids.has_value() {
+                true => self.decode_values(&ids.to_indices(0, 0), ids.nulls.clone()),
+                false => Ok(new_null_array(self.decoded_values.data_type(), ids.length)),
+            };
+        };
+        let values =
+            self.decode_values(&ids.filter_values(nulls.inner()).to_indices(0, 0), None)?;
         let mut positions = 0..;
         let indices = nulls.iter().map(|is_valid| is_valid.then(|| positions.next())?);
         Ok(take(&values, &UInt32Array::from_iter(indices), None)?)
@@ -175,13 +169,27 @@ impl ValueInterner {
         get_slice(&self.bytes, &self.offsets, id as usize).len()
     }
 
-    fn decode_values(&self, ids: &[u32]) -> SqlResult<ArrayRef> {
-        let values = gather_bytes(&self.bytes, &self.offsets, ids, None)?;
+    /// With a converter, `nulls` must be `None`.
+    fn decode_values(&self, ids: &[u32], nulls: Option<NullBuffer>) -> SqlResult<ArrayRef> {
+        let values = if self.has_long_values() || ids.len() > MAX_UNPACKED_COUNT {
+            gather_bytes(&self.bytes, &self.offsets, ids, nulls)?
+        } else {
+            // Without a long value, an id is the index of its word.
+            let mut words = gather_values(self.short_values.get_words(), ids, |word| word);
+            if let Some(nulls) = &nulls {
+                replace_unset_values(&mut words, nulls.inner(), 0);
+            }
+            unpack_words(&words, nulls)
+        };
         Ok(match (&self.converter, self.decoded_values.data_type()) {
             (Some(converter), _) => {
                 converter.convert_rows(&converter.from_binary(values))?.remove(0)
             }
-            (None, DataType::Utf8) => Arc::new(StringArray::try_from_binary(values)?),
+            (None, DataType::Utf8) => {
+                let (offsets, bytes, nulls) = values.into_parts();
+                // SAFETY: each value is empty, or a whole value of an array of this type.
+                Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
+            }
             (None, _) => Arc::new(values),
         })
     }
@@ -192,7 +200,6 @@ impl ValueInterner {
         value_byte_count
             + self.long_ids.allocation_size()
             + self.short_values.get_byte_count()
-            + 4 * self.short_ids.capacity()
             + self.decoded_values.get_array_memory_size()
     }
 
@@ -211,20 +218,6 @@ impl ValueInterner {
             (None, _) => array.as_binary().clone(),
         })
     }
-}
-
-/// Returns the first `length` of `bytes` as two integers, if they are a short value.
-#[inline]
-fn pack_short_value(bytes: &[u8], length: usize) -> Option<[i64; 2]> {
-    (length <= MAX_SHORT_LENGTH).then(|| {
-        let word = match bytes.first_chunk() {
-            Some(&chunk) => u128::from_le_bytes(chunk) & !(u128::MAX << (8 * length)),
-            None => {
-                bytes[..length].iter().rev().fold(0, |word, &byte| word << 8 | u128::from(byte))
-            }
-        };
-        [word as i64, (word >> 64) as i64 | (length as i64) << 56]
-    })
 }
 
 /// Returns the id of the new `value`.

@@ -2,11 +2,15 @@
 
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
+use rumordb_segment::{VECTOR_SIZE, prefetch_address};
 
 use crate::loops::{
     gather_values, map_values, pack_flags, replace_unset_values, scatter_values, zip_values,
 };
-use crate::vector::IntegerVector;
+use crate::selection::list_set_bits;
+use crate::vector::{IntegerVector, Lane};
+
+const PREFETCH_ROW_COUNT: usize = 16;
 
 /// The search for the lowest values of one sort key in each group.
 #[derive(Clone, Copy, Debug)]
@@ -29,32 +33,96 @@ impl LeadingRows {
         options: SortOptions,
     ) -> Option<BooleanBuffer> {
         let ordinals = compute_ordinals(key, options)?;
-        let thresholds = self.find_thresholds(group_ids, &ordinals);
-        let thresholds = gather_values(&thresholds, group_ids, |threshold| threshold);
-        Some(pack_flags(&zip_values(&ordinals, &thresholds, |own, last| u8::from(own <= last))))
+        let mut thresholds = GroupThresholds::new(self.limit, self.is_dense);
+        thresholds.add_rows(self.group_count, group_ids, &ordinals);
+        Some(thresholds.select_rows(group_ids, &ordinals))
+    }
+}
+
+/// The lowest *ordinals* of each group so far. An ordinal is an integer with the order of a sort key.
+#[derive(Debug)]
+pub struct GroupThresholds {
+    limit: usize,
+    is_dense: bool,
+    /// The `limit` lowest ordinals of each group, ascending. Empty for a limit of 1.
+    lowest: Vec<u64>,
+    /// The last of those.
+    thresholds: Vec<u64>,
+}
+
+impl GroupThresholds {
+    /// Returns thresholds without a group. The arguments are those of [`LeadingRows`].
+    pub fn new(limit: usize, is_dense: bool) -> Self {
+        Self { limit, is_dense, lowest: Vec::new(), thresholds: Vec::new() }
     }
 
-    /// Returns the highest ordinal of each group that is within the limit.
-    fn find_thresholds(self, group_ids: &[u32], ordinals: &[u64]) -> Vec<u64> {
-        let mut thresholds = vec![u64::MAX; self.group_count];
-        if self.limit == 1 {
-            scatter_values(&mut thresholds, group_ids, ordinals, Ord::min);
-            return thresholds;
+    /// Returns ordinals for `key` that are comparable among calls. Different keys can have equal
+    /// ordinals at the ends of the range of 64 bits, but never the opposite order.
+    pub fn compute_ordinals(key: &IntegerVector, options: SortOptions) -> Vec<u64> {
+        let inversion = if options.descending { i64::MAX } else { i64::MIN };
+        let mut ordinals = match i64::BOUNDS.contains_bounds(key.bounds) {
+            true => map_values(&key.to_integers(), move |value| (value ^ inversion) as u64),
+            false => map_values(&key.to_lanes::<i128>(), move |value| {
+                (value.clamp(i64::MIN.into(), i64::MAX.into()) as i64 ^ inversion) as u64
+            }),
+        };
+        replace_null_ordinals(&mut ordinals, key, options);
+        ordinals
+    }
+
+    /// Adds one row for each of `group_ids`, which must be below `group_count`.
+    pub fn add_rows(&mut self, group_count: usize, group_ids: &[u32], ordinals: &[u64]) {
+        let Self { limit, is_dense, lowest, thresholds } = self;
+        thresholds.resize(group_count, u64::MAX);
+        if *limit == 1 {
+            return scatter_values(thresholds, group_ids, ordinals, Ord::min);
         }
-        let mut lowest = vec![u64::MAX; self.group_count * self.limit];
-        for (&id, &ordinal) in group_ids.iter().zip(ordinals) {
-            if ordinal >= thresholds[id as usize] {
-                continue;
-            }
-            let lowest = &mut lowest[id as usize * self.limit..][..self.limit];
-            let position = lowest.partition_point(|&other| other < ordinal);
-            if !self.is_dense || lowest[position] != ordinal {
-                lowest.copy_within(position..self.limit - 1, position + 1);
-                lowest[position] = ordinal;
-                thresholds[id as usize] = lowest[self.limit - 1];
+        lowest.resize(group_count * *limit, u64::MAX);
+        for (group_ids, ordinals) in group_ids.chunks(VECTOR_SIZE).zip(ordinals.chunks(VECTOR_SIZE))
+        {
+            // Most rows miss even the thresholds from before this vector, which needs no branch.
+            let previous = gather_values(thresholds, group_ids, |threshold| threshold);
+            let is_lower = zip_values(ordinals, &previous, |own, last| u8::from(own < last));
+            let rows = list_set_bits(&pack_flags(&is_lower));
+            for (position, &row) in rows.iter().enumerate() {
+                if let Some(&later) = rows.get(position + PREFETCH_ROW_COUNT) {
+                    prefetch_address(&lowest[group_ids[later as usize] as usize * *limit]);
+                }
+                let (id, mut ordinal) = (group_ids[row as usize] as usize, ordinals[row as usize]);
+                let lowest = &mut lowest[id * *limit..][..*limit];
+                if *is_dense && lowest.contains(&ordinal) {
+                    continue;
+                }
+                for other in lowest.iter_mut() {
+                    (*other, ordinal) = (ordinal.min(*other), ordinal.max(*other));
+                }
+                thresholds[id] = lowest[*limit - 1];
             }
         }
-        thresholds
+    }
+
+    /// Returns those of the added rows whose rank is still at most the limit.
+    pub fn select_rows(&self, group_ids: &[u32], ordinals: &[u64]) -> BooleanBuffer {
+        let thresholds = gather_values(&self.thresholds, group_ids, |threshold| threshold);
+        pack_flags(&zip_values(ordinals, &thresholds, |own, last| u8::from(own <= last)))
+    }
+
+    /// Returns about the number of rows within the limit, if no two of a group had equal ordinals.
+    pub fn count_leading_rows(&self) -> usize {
+        let found_count = self.lowest.iter().filter(|&&ordinal| ordinal < u64::MAX).count();
+        found_count.max(self.thresholds.len())
+    }
+
+    /// Returns the size of the buffers.
+    pub fn get_byte_count(&self) -> usize {
+        8 * (self.lowest.capacity() + self.thresholds.capacity())
+    }
+}
+
+fn replace_null_ordinals(ordinals: &mut [u64], key: &IntegerVector, options: SortOptions) {
+    if let Some(nulls) = &key.nulls {
+        let null_ordinal = if options.nulls_first { 0 } else { u64::MAX };
+        replace_unset_values(ordinals, nulls.inner(), null_ordinal);
     }
 }
 
@@ -66,10 +134,7 @@ fn compute_ordinals(key: &IntegerVector, options: SortOptions) -> Option<Vec<u64
         let offset = value.wrapping_sub(base) as u64;
         1 + if options.descending { span - offset } else { offset }
     });
-    if let Some(nulls) = &key.nulls {
-        let null_ordinal = if options.nulls_first { 0 } else { u64::MAX };
-        replace_unset_values(&mut ordinals, nulls.inner(), null_ordinal);
-    }
+    replace_null_ordinals(&mut ordinals, key, options);
     Some(ordinals)
 }
 
@@ -102,7 +167,15 @@ mod tests {
                 let earlier = group.filter(|&other| other < compute_ordinal(value));
                 (if is_dense { earlier.unique().count() } else { earlier.count() }) < limit
             };
-            prop_assert_eq!(actual.unwrap().iter().collect_vec(), rows.iter().map(is_selected).collect_vec());
+            let expected = rows.iter().map(is_selected).collect_vec();
+            prop_assert_eq!(&actual.unwrap().iter().collect_vec(), &expected);
+            let (mut thresholds, mut ordinals) = (GroupThresholds::new(limit, is_dense), Vec::new());
+            for (start, ids) in (0..).step_by(7).zip(ids.chunks(7)) {
+                let values = key.slice_values(start, ids.len()).compact_values();
+                ordinals.extend(GroupThresholds::compute_ordinals(&values, SortOptions { descending, nulls_first }));
+                thresholds.add_rows(3, ids, &ordinals[start..]);
+            }
+            prop_assert_eq!(thresholds.select_rows(&ids, &ordinals).iter().collect_vec(), expected);
         }
     }
 }

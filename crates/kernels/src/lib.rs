@@ -17,8 +17,8 @@ mod distinct;
 mod division;
 mod duplicates;
 mod external_vector;
-mod final_aggregator;
 mod group_table;
+mod grouping;
 mod hash_index;
 mod interner;
 mod leading_rows;
@@ -29,6 +29,7 @@ mod representatives;
 mod runs;
 mod selection;
 mod shards;
+mod short_values;
 mod sort;
 mod summands;
 mod take;
@@ -46,11 +47,11 @@ pub use dictionary::{GroupKey, KeyDictionary};
 pub use distinct::{DistinctCollector, DistinctSet, DistinctSets, SortedHashes};
 pub use division::{LeadingDigit, Rounding};
 pub use external_vector::ExternalVector;
-pub use final_aggregator::FinalAggregator;
 pub use group_table::GroupTable;
+pub use grouping::{Aggregator, Merging, SharedGroups};
 pub use hash_index::{HashIndex, NO_POSITION, PrefixMatches, find_slice, search_sorted_hashes};
 pub use interner::ValueInterner;
-pub use leading_rows::LeadingRows;
+pub use leading_rows::{GroupThresholds, LeadingRows};
 pub use logic::{Comparison, choose_values, combine_conditions, compare_vectors};
 pub use loops::{
     find_extremes, gather_values, map_values, pack_bits, scatter_values, update_values, zip_values,
@@ -61,10 +62,7 @@ pub use selection::{
     RankIndex, build_bitmap, count_set_bits, expand_bits, filter_bits, filter_values,
     list_set_bits, take_bits,
 };
-pub use shards::{
-    SHARD_COUNT, SPLIT_GROUP_COUNT, ShardedGroups, concatenate_similar_groups, count_groups,
-    merge_dense_groups, merge_sparse_groups, split_into_shards,
-};
+pub use shards::{count_groups, merge_sparse_groups};
 pub use sort::SortedRows;
 pub use summands::{
     SummandUnit, Summands, convert_sums, split_decimals, split_floats, split_wide_decimals,

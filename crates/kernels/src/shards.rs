@@ -22,99 +22,130 @@ use crate::window::{DenseWindow, KeyRange, count_slots, merge_ranges};
 /// The number of shards that groups are divided into.
 const DIVIDED_SHARD_COUNT: usize = 128;
 /// The number of shards. The last one takes groups that are too few to divide.
-pub const SHARD_COUNT: usize = DIVIDED_SHARD_COUNT + 1;
-const MIN_DIVIDED_GROUP_COUNT: usize = 1 << 13;
+const SHARD_COUNT: usize = DIVIDED_SHARD_COUNT + 1;
 /// The entry count from which the ranges of a dictionary have similar numbers of groups.
 const MIN_DIVIDED_ENTRY_COUNT: usize = 1 << 10;
-/// Hashing a group costs about as much as this many slots of a window.
-const SLOTS_PER_HASHED_GROUP: u128 = 8;
+/// Hashing a group costs about as much as this many bytes of a window.
+const WINDOW_BYTES_PER_HASHED_GROUP: u128 = 48;
 const MAX_SLOT_COUNT: u128 = 1 << 21;
 /// A larger shard probably has a frequent key, and is merged in a table of only its distinct keys.
 const MAX_CACHED_GROUP_COUNT: usize = 1 << 17;
 /// The hashes of this many groups fit in the first-level cache.
 const HASHED_ROW_COUNT: usize = 2048;
-/// The number of groups that are best divided among the shards together.
-pub const SPLIT_GROUP_COUNT: usize = 1 << 16;
+
+/// Groups in the order of their shards. One buffer serves all shards, and is freed with the last.
+#[derive(Debug)]
+pub(crate) struct ShardRun {
+    groups: Groups,
+    /// The first group of each shard, and then the group count.
+    starts: [usize; SHARD_COUNT + 1],
+    /// The shards before this one have been taken.
+    next_shard: usize,
+}
+
+impl ShardRun {
+    /// Orders `groups` by shard.
+    pub(crate) fn divide_groups(groups: Groups) -> Self {
+        let shards = compute_shards(&groups);
+        let mut starts = [groups.group_count; SHARD_COUNT + 1];
+        if shards.is_sorted() {
+            for (shard, start) in starts.iter_mut().enumerate() {
+                *start = shards.partition_point(|&other| usize::from(other) < shard);
+            }
+            return Self { groups, starts, next_shard: 0 };
+        }
+        let (indices, ends) = sort_by_shard(&shards);
+        starts[0] = 0;
+        starts[1..SHARD_COUNT].copy_from_slice(&ends);
+        let groups =
+            groups.map_vectors(indices.len(), |values| values.take_stored_values(&indices));
+        Self { groups, starts, next_shard: 0 }
+    }
+
+    /// Puts all of `groups` into the last shard.
+    pub(crate) fn from_few_groups(groups: Groups) -> Self {
+        let mut starts = [0; SHARD_COUNT + 1];
+        starts[SHARD_COUNT] = groups.group_count;
+        Self { groups, starts, next_shard: DIVIDED_SHARD_COUNT }
+    }
+
+    fn count_groups(&self, shard: usize) -> usize {
+        if shard < self.next_shard { 0 } else { self.starts[shard + 1] - self.starts[shard] }
+    }
+
+    fn read_shard(&self, shard: usize) -> Option<Groups> {
+        let (start, count) = (self.starts[shard], self.count_groups(shard));
+        (count > 0)
+            .then(|| self.groups.map_vectors(count, |values| values.slice_values(start, count)))
+    }
+}
 
 /// Groups that wait in their shards to be merged.
-#[derive(Debug)]
-pub struct ShardedGroups {
-    shards: Vec<Vec<Groups>>,
+#[derive(Debug, Default)]
+pub(crate) struct ShardedGroups {
+    runs: Vec<ShardRun>,
     byte_count: usize,
 }
 
-impl Default for ShardedGroups {
-    fn default() -> Self {
-        Self { shards: vec![Vec::new(); SHARD_COUNT], byte_count: 0 }
-    }
-}
-
 impl ShardedGroups {
-    /// Adds a result of [`split_into_shards`].
-    pub fn add_pieces(&mut self, pieces: Vec<(usize, Groups)>) {
-        for (index, groups) in pieces {
-            self.byte_count += groups.get_byte_count();
-            self.shards[index].push(groups);
-        }
+    pub(crate) fn add_run(&mut self, run: ShardRun) {
+        self.byte_count += size_of::<ShardRun>() + run.groups.get_byte_count();
+        self.runs.push(run);
     }
 
     /// Removes and returns the groups of one shard, or `None` if all are empty.
-    pub fn take_shard(&mut self) -> Option<Vec<Groups>> {
-        let batches = std::mem::take(self.shards.iter_mut().find(|batches| !batches.is_empty())?);
-        self.byte_count -= batches.iter().map(Groups::get_byte_count).sum::<usize>();
+    pub(crate) fn take_shard(&mut self) -> Option<Vec<Groups>> {
+        let find_first_shard = |run: &ShardRun| {
+            (run.next_shard..SHARD_COUNT).find(|&shard| run.count_groups(shard) > 0)
+        };
+        let shard = self.runs.iter().filter_map(find_first_shard).min()?;
+        let batches = self.read_shard(shard);
+        self.runs.retain_mut(|run| {
+            run.next_shard = run.next_shard.max(shard + 1);
+            let has_groups = run.starts[run.next_shard] < run.groups.group_count;
+            if !has_groups {
+                self.byte_count -= size_of::<ShardRun>() + run.groups.get_byte_count();
+            }
+            has_groups
+        });
         Some(batches)
     }
 
-    /// Returns the groups of each shard.
-    pub fn get_shards(&self) -> &[Vec<Groups>] {
-        &self.shards
+    /// Returns the groups of the shard that has most.
+    pub(crate) fn read_largest_shard(&self) -> Vec<Groups> {
+        let count_groups =
+            |&shard: &usize| self.runs.iter().map(|run| run.count_groups(shard)).sum::<usize>();
+        self.read_shard((0..SHARD_COUNT).max_by_key(count_groups).unwrap_or(0))
     }
 
-    /// Returns the size of the buffers.
-    pub fn get_byte_count(&self) -> usize {
+    pub(crate) fn count_groups(&self) -> usize {
+        self.runs.iter().map(|run| run.groups.group_count - run.starts[run.next_shard]).sum()
+    }
+
+    /// Returns the size of the buffers, which is 0 only without a group.
+    pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
-}
 
-/// Returns the groups of `batches`, each with the index of its shard.
-pub fn split_into_shards(batches: Vec<Groups>) -> Vec<(usize, Groups)> {
-    let mut pieces = Vec::new();
-    for groups in concatenate_similar_groups(batches) {
-        match groups.group_count < MIN_DIVIDED_GROUP_COUNT {
-            true => pieces.push((DIVIDED_SHARD_COUNT, groups)),
-            false => pieces.extend(divide_groups(groups)),
-        }
+    fn read_shard(&self, shard: usize) -> Vec<Groups> {
+        self.runs.iter().filter_map(|run| run.read_shard(shard)).collect()
     }
-    pieces
-}
-
-/// Returns the shards that have some of `groups`, each with those groups.
-pub(crate) fn divide_groups(groups: Groups) -> Vec<(usize, Groups)> {
-    let (indices, ends) = sort_by_shard(&compute_shards(&groups));
-    let ranges = [0].into_iter().chain(ends).tuple_windows().enumerate();
-    let build_piece = |(shard, (start, end)): (usize, (usize, usize))| {
-        let mut piece = groups
-            .map_vectors(end - start, |values| values.take_stored_values(&indices[start..end]));
-        // A dense window needs the narrow range of codes that a shard has.
-        for key in piece.keys.iter_mut().filter(|key| key.dictionary.is_some()) {
-            key.values.narrow_bounds();
-        }
-        (shard, piece)
-    };
-    ranges.filter(|(_, (start, end))| start < end).map(build_piece).collect()
 }
 
 /// Concatenates those of `batches` that have the same dictionaries.
-pub fn concatenate_similar_groups(batches: Vec<Groups>) -> Vec<Groups> {
+pub(crate) fn concatenate_similar_groups(batches: Vec<Groups>) -> Vec<Groups> {
     classify_by_dictionaries(batches).into_iter().map(concatenate_groups).collect()
 }
 
 /// Merges the largest class of `batches` that have the same dictionaries, if a dense window covers
 /// it. Removes that class from `batches`.
-pub fn merge_dense_groups(
+pub(crate) fn merge_dense_groups(
     functions: &[AggregateFunction],
     batches: &mut Vec<Groups>,
 ) -> SqlResult<Option<Groups>> {
+    // A window needs the narrow range of codes that a shard has.
+    let keys = batches.iter_mut().flat_map(|groups| &mut groups.keys);
+    keys.filter(|key| key.dictionary.is_some()).for_each(|key| key.values.narrow_bounds());
     let classes = batches.iter().into_group_map_by(|groups| list_dictionaries(groups));
     let count_class =
         |class: &[&Groups]| class.iter().map(|groups| groups.group_count).sum::<usize>();
@@ -123,9 +154,14 @@ pub fn merge_dense_groups(
     let ranges =
         class.iter().map(|groups| groups.keys.iter().map(KeyRange::from_key).collect_vec());
     let ranges = ranges.reduce(|all, more| merge_ranges(&all, &more)).unwrap_or_default();
-    if count_slots(&ranges)
-        > MAX_SLOT_COUNT.min(SLOTS_PER_HASHED_GROUP * count_class(&class) as u128)
-    {
+    let measure_state = |values: &IntegerVector| match values.bounds.get_magnitude() {
+        0..0x1_0000 => 4,
+        0x1_0000..0x1_0000_0000_0000 => 8,
+        _ => 16,
+    };
+    let slot_size = class[0].results.iter().map(measure_state).sum::<u128>().max(4);
+    let max_size = WINDOW_BYTES_PER_HASHED_GROUP * count_class(&class) as u128;
+    if count_slots(&ranges) > MAX_SLOT_COUNT.min(max_size / slot_size) {
         return Ok(None);
     }
     let functions = functions.iter().map(|function| function.get_merge_function()).collect_vec();
@@ -181,7 +217,7 @@ fn list_dictionaries(groups: &Groups) -> Vec<Option<*const KeyDictionary>> {
 }
 
 /// `batches` must have the same dictionaries, and must not be empty.
-pub(crate) fn concatenate_groups(mut batches: Vec<Groups>) -> Groups {
+fn concatenate_groups(mut batches: Vec<Groups>) -> Groups {
     if batches.len() == 1 {
         return batches.remove(0);
     }
@@ -195,10 +231,6 @@ pub(crate) fn concatenate_groups(mut batches: Vec<Groups>) -> Groups {
 
 /// Returns the indices of `shards` in the order of their values, and where each shard ends.
 fn sort_by_shard(shards: &[u8]) -> (Vec<u32>, [usize; DIVIDED_SHARD_COUNT]) {
-    if shards.is_sorted() {
-        let find_end = |shard| shards.partition_point(|&other| usize::from(other) <= shard);
-        return ((0..shards.len() as u32).collect(), std::array::from_fn(find_end));
-    }
     let (mut positions, mut start) = ([0; DIVIDED_SHARD_COUNT], 0);
     shards.iter().for_each(|&shard| positions[usize::from(shard) % DIVIDED_SHARD_COUNT] += 1);
     positions.iter_mut().for_each(|position| start += std::mem::replace(position, start));

@@ -14,6 +14,7 @@ use rumordb_types::SqlState;
 use rumordb_types::hash::hash_integer;
 
 use crate::duplicates::remove_duplicate_hashes;
+use crate::shards::{ShardRun, ShardedGroups, concatenate_similar_groups, merge_dense_groups};
 use crate::*;
 
 type Model = Vec<Option<i128>>;
@@ -85,9 +86,12 @@ fn build_key(model: &Model, root: &Arc<KeyDictionary>, is_coded: bool) -> GroupK
 
 /// Divides `batches` among the shards, and merges each.
 fn merge_in_shards(functions: &[AggregateFunction], batches: Vec<Groups>) -> Vec<Groups> {
-    let mut shards = vec![Vec::new(); SHARD_COUNT];
-    for (index, groups) in batches.chunks(16).flat_map(|chunk| split_into_shards(chunk.to_vec())) {
-        shards[index].push(groups);
+    let mut shards = ShardedGroups::default();
+    for groups in batches.chunks(16).flat_map(|chunk| concatenate_similar_groups(chunk.to_vec())) {
+        shards.add_run(match groups.group_count {
+            ..8192 => ShardRun::from_few_groups(groups),
+            _ => ShardRun::divide_groups(groups),
+        });
     }
     let merge_shard = |mut batches| {
         [
@@ -95,7 +99,7 @@ fn merge_in_shards(functions: &[AggregateFunction], batches: Vec<Groups>) -> Vec
             merge_sparse_groups(functions, batches).unwrap(),
         ]
     };
-    shards.into_iter().flat_map(merge_shard).flatten().collect()
+    std::iter::from_fn(|| shards.take_shard()).flat_map(merge_shard).flatten().collect()
 }
 
 /// Returns the final results of each group of the partial `batches`.

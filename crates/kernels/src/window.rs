@@ -164,6 +164,11 @@ impl DenseWindow {
         })
     }
 
+    /// Returns whether a group has several slots.
+    pub(crate) fn has_copies(&self) -> bool {
+        self.layout.copy_count > 1
+    }
+
     pub(crate) fn get_ranges(&self) -> &[KeyRange] {
         &self.layout.ranges
     }

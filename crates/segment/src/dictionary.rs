@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BinaryArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, UInt32Array};
 use arrow::compute::take;
 use rumordb_types::hash::{hash_array, invert_integer_hash};
 use rumordb_types::{ColumnType, HashRange, SqlError, SqlResult};
@@ -11,6 +11,7 @@ use rumordb_types::{ColumnType, HashRange, SqlError, SqlResult};
 use crate::byte_page::{BytePageReader, concatenate_parts};
 use crate::cache::{CacheKey, Cacheable};
 use crate::footer::{BytePage, DictionaryPages, HashPage};
+use crate::gather::gather_texts;
 use crate::hash_list::{HASH_BLOCK_SIZE, decode_hash_page, encode_hashes, find_hash_pages};
 use crate::page::{PageReader, PageSource};
 use crate::physical::{build_byte_array, build_integer_array};
@@ -58,7 +59,12 @@ impl DictionaryEntries {
                 let values = codes.values().iter().map(|&code| integers[code as usize]).collect();
                 Ok(build_integer_array(column_type, values, codes.nulls().cloned()))
             }
-            Self::Bytes { values, .. } => Ok(take(values, codes, None)?),
+            Self::Bytes { values, .. } => match values.as_string_opt() {
+                Some(texts) => {
+                    Ok(Arc::new(gather_texts(texts, codes.values(), codes.nulls().cloned())?))
+                }
+                None => Ok(take(values, codes, None)?),
+            },
         }
     }
 

@@ -27,6 +27,7 @@ mod dictionary_index;
 mod footer;
 #[cfg(test)]
 mod fuzz_tests;
+mod gather;
 mod hash_list;
 mod hash_sort;
 mod integer_vector;
@@ -51,6 +52,7 @@ pub use cursor::ColumnCursor;
 pub use dictionary::Dictionary;
 pub use dictionary_builder::DictionaryCodes;
 pub use dictionary_index::{DictionaryIndex, Fingerprints};
+pub use gather::{gather_bytes, gather_texts};
 pub use hash_list::{decode_hashes, encode_hashes};
 pub use hash_sort::{KeyEntries, sort_hashes};
 pub use integer_vector::OffsetFrame;

@@ -51,7 +51,10 @@ impl NodeMemory {
     fn can_reserve(&self, size: usize, max_size: usize) -> bool {
         let measure_excess = || self.pool.reserved().saturating_add(size).saturating_sub(max_size);
         let excess = measure_excess();
-        excess == 0 || self.caches.buffers.spill_buffers(excess) && measure_excess() == 0
+        if excess > 0 {
+            self.caches.buffers.spill_buffers(excess);
+        }
+        excess == 0 || measure_excess() == 0
     }
 }
 

@@ -6,14 +6,14 @@ use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use itertools::Itertools;
 use rumordb_kernels::{
-    FinalAggregator, GroupKey, Groups, IntegerVector, PartialAggregator, ValueInterner,
-    fits_64_bits,
+    Aggregator, GroupKey, Groups, IntegerVector, Merging, SharedGroups, ValueInterner, fits_64_bits,
 };
+use rumordb_sql::RowSlice;
 use rumordb_types::SqlResult;
 
 use super::program::{AggregateProgram, Phase};
 use crate::TaskEnvironment;
-use crate::batch::{BATCH_ROW_COUNT, BatchEmitter};
+use crate::batch::BatchEmitter;
 use crate::batch_size::RowSizes;
 
 /// The share of the memory limit that the groups may use, as a divisor.
@@ -23,7 +23,7 @@ const PRESSURE_DIVISOR: usize = 4;
 const MAX_BYTE_COUNT: usize = 1 << 30;
 /// Larger groups of a partial phase would miss the caches.
 const MAX_PARTIAL_BYTE_COUNT: usize = 16 << 20;
-const MAX_PARTIAL_SLOT_COUNT: u32 = 1 << 17;
+const MAX_SLOT_COUNT: u32 = 1 << 17;
 
 pub struct GroupState {
     program: Arc<AggregateProgram>,
@@ -34,24 +34,18 @@ pub struct GroupState {
     reservation: MemoryReservation,
 }
 
-enum Aggregator {
-    Partial(Box<PartialAggregator>),
-    Final(Box<FinalAggregator>),
-}
-
 impl GroupState {
     pub fn new(program: Arc<AggregateProgram>, environment: &TaskEnvironment) -> SqlResult<Self> {
         let create_interner = |data_type| {
             (!fits_64_bits(data_type)).then(|| ValueInterner::new(data_type)).transpose()
         };
         let interners: Vec<_> = program.list_key_types().map(create_interner).try_collect()?;
-        let (key_count, functions) = (interners.len(), program.functions.clone());
-        let (aggregator, max_byte_count) = if program.phase == Phase::Partial {
-            let aggregator = PartialAggregator::new(key_count, functions, MAX_PARTIAL_SLOT_COUNT);
-            (Aggregator::Partial(aggregator.into()), MAX_PARTIAL_BYTE_COUNT)
-        } else {
-            (Aggregator::Final(FinalAggregator::new(key_count, functions).into()), MAX_BYTE_COUNT)
+        let (merging, max_byte_count) = match program.phase {
+            Phase::Partial => (Merging::Cached, MAX_PARTIAL_BYTE_COUNT),
+            Phase::Intermediate | Phase::Final => (Merging::Complete, MAX_BYTE_COUNT),
         };
+        let shared = SharedGroups::new(interners.len(), program.functions.clone(), merging);
+        let aggregator = Aggregator::new(shared, MAX_SLOT_COUNT);
         let memory_share = environment.get_executor().options.memory_limit / MEMORY_SHARE_DIVISOR;
         let consumer = MemoryConsumer::new("groups of an aggregate").with_can_spill(true);
         let reservation = consumer.register(environment.get_memory_pool());
@@ -68,8 +62,7 @@ impl GroupState {
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
         let row_count = keys[0].len();
-        if matches!(&self.aggregator, Aggregator::Partial(partial) if !partial.is_hashing_enabled())
-        {
+        if self.aggregator.is_passing_rows() {
             let groups =
                 Groups::from_rows(row_count, Vec::new(), &self.program.functions, arguments);
             emitter.emit(self.program.build_output(keys, &groups)?).await;
@@ -80,20 +73,12 @@ impl GroupState {
             None => IntegerVector::from_array(key),
         });
         let keys: Vec<_> = keys.map_ok(GroupKey::from).try_collect()?;
-        let finished_groups = match &mut self.aggregator {
-            Aggregator::Partial(aggregator) => {
-                aggregator.announce_rows(row_count);
-                aggregator.add_rows(row_count, &keys, arguments)?;
-                aggregator.take_finished_groups()
+        self.aggregator.announce_rows(row_count);
+        self.aggregator.add_rows(row_count, &keys, arguments)?;
+        while let Some(groups) = self.aggregator.take_groups()? {
+            for groups in self.split_into_batches(groups) {
+                emitter.emit(self.convert_groups(&groups)?).await;
             }
-            Aggregator::Final(aggregator) => {
-                let functions = &self.program.functions;
-                return aggregator
-                    .add_groups(Groups::from_rows(row_count, keys, functions, arguments));
-            }
-        };
-        for groups in self.split_into_batches(finished_groups) {
-            emitter.emit(self.convert_groups(&groups)?).await;
         }
         Ok(())
     }
@@ -105,57 +90,43 @@ impl GroupState {
         byte_count <= self.byte_limit / divisor && self.reservation.try_resize(byte_count).is_ok()
     }
 
-    /// Iterates over the output for all groups, and frees their memory as it goes.
-    pub fn into_batches(mut self) -> impl Iterator<Item = SqlResult<RecordBatch>> {
+    /// Iterates over the output for all groups.
+    pub fn into_batches(mut self) -> SqlResult<impl Iterator<Item = SqlResult<RecordBatch>>> {
+        self.aggregator.finish_input()?;
+        self.aggregator.emit_shards();
         let mut pending_groups = Vec::new().into_iter();
-        std::iter::from_fn(move || {
+        Ok(std::iter::from_fn(move || {
             if pending_groups.len() == 0 {
-                match self.take_groups() {
+                self.reservation.resize(self.reservation.size().min(self.count_bytes()));
+                match self.aggregator.take_groups().transpose()? {
                     Ok(groups) => pending_groups = self.split_into_batches(groups).into_iter(),
                     Err(error) => return Some(Err(error)),
                 }
             }
             Some(self.convert_groups(&pending_groups.next()?))
-        })
-    }
-
-    /// Removes some of the groups, or returns none if none is left.
-    fn take_groups(&mut self) -> SqlResult<Vec<Groups>> {
-        self.reservation.resize(self.reservation.size().min(self.count_bytes()));
-        match &mut self.aggregator {
-            Aggregator::Partial(aggregator) => {
-                aggregator.finish_groups().map(|()| aggregator.take_finished_groups())
-            }
-            Aggregator::Final(aggregator) => aggregator.take_groups().map(Vec::from_iter),
-        }
+        }))
     }
 
     fn count_bytes(&self) -> usize {
         let interned_sizes = self.interners.iter().flatten().map(ValueInterner::get_byte_count);
         interned_sizes.sum::<usize>()
-            + match &self.aggregator {
-                Aggregator::Partial(aggregator) => aggregator.get_byte_count(),
-                Aggregator::Final(aggregator) => aggregator.get_byte_count(),
-            }
+            + self.aggregator.get_byte_count()
+            + self.aggregator.get_shared_groups().get_byte_count()
     }
 
-    /// Divides `groups` into pieces with a bounded number of rows and of bytes of text.
-    fn split_into_batches(&self, groups: Vec<Groups>) -> Vec<Groups> {
-        let mut batches = Vec::new();
-        for groups in groups.iter().flat_map(|groups| groups.split_groups(BATCH_ROW_COUNT)) {
-            let mut sizes = RowSizes::new(groups.group_count);
-            for (key, interner) in groups.keys.iter().zip(&self.interners) {
-                if let Some(interner) = interner.as_ref().filter(|found| found.has_long_values()) {
-                    let ids = key.values.to_indices(0, 0);
-                    sizes.add_column(ids.iter().map(|&id| interner.get_value_size(id)));
-                }
+    /// Divides `groups` into pieces with a bounded number of bytes of text.
+    fn split_into_batches(&self, groups: Groups) -> Vec<Groups> {
+        let mut sizes = RowSizes::new(groups.group_count);
+        for (key, interner) in groups.keys.iter().zip(&self.interners) {
+            if let Some(interner) = interner.as_ref().filter(|found| found.has_long_values()) {
+                let ids = key.values.to_indices(0, 0);
+                sizes.add_column(ids.iter().map(|&id| interner.get_value_size(id)));
             }
-            batches.extend(sizes.split_rows().into_iter().map(|slice| {
-                let (offset, row_count) = (slice.offset, slice.row_count);
-                groups.map_vectors(row_count, |values| values.slice_values(offset, row_count))
-            }));
         }
-        batches
+        let build_piece = |RowSlice { offset, row_count, .. }| {
+            groups.map_vectors(row_count, |values| values.slice_values(offset, row_count))
+        };
+        sizes.split_rows().into_iter().map(build_piece).collect()
     }
 
     fn convert_groups(&self, groups: &Groups) -> SqlResult<RecordBatch> {

@@ -7,6 +7,7 @@
 
 mod groups;
 mod program;
+mod text_extremes;
 
 use std::future::ready;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use rumordb_types::SqlResult;
 
 use self::groups::GroupState;
 use self::program::{AggregateProgram, Phase};
+pub use self::text_extremes::replace_text_extremes;
 use crate::batch::{BatchEmitter, BatchStream, emit_stream};
 use crate::exchange::SpilledRows;
 use crate::operators::{Operator, OperatorInput};
@@ -113,7 +115,7 @@ impl Aggregation {
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
         let (key_count, mut time_slice) = (self.program.list_key_types().len(), TimeSlice::start());
-        for batch in state.into_batches() {
+        for batch in state.into_batches()? {
             let batch = batch?;
             let Some(spilled_rows) = &mut spilled_rows else {
                 emitter.emit(batch).await;

@@ -13,14 +13,13 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, take};
-use arrow::datatypes::{ArrowNativeType, DataType, Int32Type, SchemaRef};
+use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use hashbrown::HashMap;
 use itertools::Itertools;
-use rumordb_kernels::{filter_values, list_set_bits, map_values, take_array, zip_values};
-use rumordb_segment::{decode_hashes, encode_hashes};
+use rumordb_kernels::{ValueInterner, filter_values, list_set_bits, map_values, zip_values};
+use rumordb_segment::{decode_hashes, encode_hashes, gather_texts};
 use rumordb_types::hash::{hash_integer, invert_integer_hash};
 use rumordb_types::{SqlError, SqlResult};
 
@@ -55,8 +54,9 @@ const PREFIX_TAG: u64 = 5;
 
 /// A column to encode.
 pub struct ChunkColumn {
+    /// The integers of a packable type of at least 32 bits may have the type `Int64` instead.
     pub values: ArrayRef,
-    /// If given, `values` are 32-bit indices into these texts.
+    /// If given, `values` are 64-bit indices into these texts.
     pub dictionary: Option<ArrayRef>,
 }
 
@@ -95,12 +95,8 @@ fn encode_chunk(columns: &[ChunkColumn], first_row: usize, row_count: usize) -> 
         match &column.dictionary {
             Some(entries) if (1..=row_count / 2).contains(&entries.len()) => {
                 write_nulls(&values, &mut output);
-                let codes = map_values(values.as_primitive::<Int32Type>().values(), i64::from);
-                write_dictionary(
-                    cast(entries, &DataType::Binary)?.as_binary(),
-                    &codes,
-                    &mut output,
-                );
+                let codes = values.as_primitive::<Int64Type>().values();
+                write_dictionary(cast(entries, &DataType::Binary)?.as_binary(), codes, &mut output);
             }
             Some(entries) => encode_column(&take(entries, &values, None)?, &mut output)?,
             None => encode_column(&values, &mut output)?,
@@ -145,9 +141,7 @@ fn encode_column(array: &ArrayRef, output: &mut Vec<u8>) -> SqlResult<()> {
     match layout {
         ValueLayout::Bits => write_bits(array.as_boolean().values(), output),
         ValueLayout::Fixed { width } => encode_fixed_values(&array.to_data(), width, nulls, output),
-        ValueLayout::Variable => {
-            encode_strings(cast(array, &DataType::Binary)?.as_binary(), output)
-        }
+        ValueLayout::Variable => encode_strings(&cast(array, &DataType::Binary)?, output)?,
         ValueLayout::Nested => {
             let batch = RecordBatch::try_from_iter([("", array.clone())])?;
             let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
@@ -198,9 +192,15 @@ fn read_bits(reader: &mut Reader, bit_count: usize) -> SqlResult<BooleanBuffer> 
 }
 
 /// Returns whether values of `data_type` are packed as the signed integers with the same bits.
-fn is_packable(data_type: &DataType) -> bool {
+pub(super) fn is_packable(data_type: &DataType) -> bool {
     use DataType::*;
     !matches!(data_type, FixedSizeBinary(_) | Interval(_) | Decimal256(..))
+}
+
+/// Returns whether 64 bits hold each of `values`.
+pub(super) fn are_narrow(values: &[i128]) -> bool {
+    let find_excess = |&value: &i128| (value >> 64) as i64 ^ (value as i64) >> 63;
+    values.iter().map(find_excess).fold(0, |all, bits| all | bits) == 0
 }
 
 fn encode_fixed_values(
@@ -220,8 +220,7 @@ fn encode_fixed_values(
         8 => Some(data.buffer::<i64>(0)[..data.len()].into()),
         _ => {
             let values = &data.buffer::<i128>(0)[..data.len()];
-            let is_narrow = values.iter().all(|&value| i64::try_from(value).is_ok());
-            is_narrow.then(|| values.iter().map(|&value| value as i64).collect())
+            are_narrow(values).then(|| map_values(values, |value| value as i64).into())
         }
     };
     let Some(mut integers) = integers else {
@@ -267,12 +266,17 @@ fn decode_fixed_values(
         expanded_values.into()
     }
     let (tag, count) = (reader.read_varint()?, row_count - nulls.map_or(0, NullBuffer::null_count));
-    if tag == HASH_LIST_TAG && width == 8 {
+    if tag == HASH_LIST_TAG && is_packable(data_type) && matches!(width, 4 | 8 | 16) {
         let mut hashes = Vec::with_capacity(count);
         if decode_hashes(reader.read_bytes()?, &mut hashes).is_err() || hashes.len() != count {
             return Err(build_format_error());
         }
-        return Ok(expand_values(map_values(&hashes, invert_integer_hash), nulls));
+        let values = map_values(&hashes, invert_integer_hash);
+        return Ok(match width {
+            4 => expand_values(map_values(&values, |value| value as i32), nulls),
+            8 => expand_values(values, nulls),
+            _ => expand_values(map_values(&values, i128::from), nulls),
+        });
     }
     if tag == RAW_TAG || !is_packable(data_type) {
         let mut buffer = MutableBuffer::new(row_count * width);
@@ -288,11 +292,12 @@ fn decode_fixed_values(
     })
 }
 
-fn encode_strings(array: &BinaryArray, output: &mut Vec<u8>) {
-    match build_dictionary(array) {
-        Some((entries, codes)) => write_dictionary(&entries, &codes, output),
-        None => encode_string_data(array, output),
+fn encode_strings(array: &ArrayRef, output: &mut Vec<u8>) -> SqlResult<()> {
+    match build_dictionary(array)? {
+        Some((entries, codes)) => write_dictionary(entries.as_binary(), &codes, output),
+        None => encode_string_data(array.as_binary(), output),
     }
+    Ok(())
 }
 
 fn write_dictionary(entries: &BinaryArray, codes: &[i64], output: &mut Vec<u8>) {
@@ -304,22 +309,26 @@ fn write_dictionary(entries: &BinaryArray, codes: &[i64], output: &mut Vec<u8>) 
 
 /// Returns the distinct strings of `array` and each row's index among them, unless over a quarter
 /// of the rows are distinct, or nearly all of the first ones.
-fn build_dictionary(array: &BinaryArray) -> Option<(BinaryArray, Vec<i64>)> {
+fn build_dictionary(array: &ArrayRef) -> SqlResult<Option<(ArrayRef, Vec<i64>)>> {
     // With few enough distinct values, this many rows are expected to have 8 repetitions.
     let sample_size = 2 * array.len().isqrt();
-    let mut codes_by_entry = HashMap::<&[u8], i64>::with_capacity(2 * sample_size);
-    let (mut entries, mut codes) = (Vec::new(), Vec::with_capacity(array.len()));
-    for index in 0..array.len() {
-        let value = array.value(index);
-        codes.push(*codes_by_entry.entry(value).or_insert_with(|| {
-            entries.push(value);
-            entries.len() as i64 - 1
-        }));
-        if entries.len() > array.len() / 4 || (index + 1 == sample_size && entries.len() >= index) {
-            return None;
+    let (mut interner, mut codes) = (ValueInterner::new(&DataType::Binary)?, Vec::new());
+    while codes.len() < array.len() {
+        let length = (2 * codes.len()).clamp(sample_size, 4 * sample_size);
+        let values = array.slice(codes.len(), length.min(array.len() - codes.len()));
+        let previous_count = interner.get_value_count();
+        codes.extend_from_slice(&interner.intern_values(&values)?.to_integers());
+        let count = interner.get_value_count();
+        // The rate of new values falls, but rarely to under a third of the present one.
+        let remaining_count = (array.len() - codes.len()) * (count - previous_count) / length / 3;
+        if count + remaining_count * usize::from(previous_count > 0) > array.len() / 4
+            || previous_count == 0 && count + 1 >= sample_size
+        {
+            return Ok(None);
         }
     }
-    Some((BinaryArray::from_iter_values(entries), codes))
+    let entries = Some(interner.get_values()?).filter(|entries| !entries.is_empty());
+    Ok(entries.map(|entries| (entries, codes)))
 }
 
 fn encode_string_data(array: &BinaryArray, output: &mut Vec<u8>) {
@@ -413,9 +422,9 @@ fn decode_strings(
     }
     let tag = reader.read_varint()?;
     let entries = decode_string_data(reader, tag, data_type, entry_count, None)?;
-    match nulls {
-        Some(_) => Ok(take(&entries, &UInt32Array::new(codes.into(), nulls), None)?),
-        None => take_array(&entries, &codes),
+    match entries.as_string_opt() {
+        Some(texts) => Ok(Arc::new(gather_texts(texts, &codes, nulls)?)),
+        None => Ok(take(&entries, &UInt32Array::new(codes.into(), nulls), None)?),
     }
 }
 
@@ -437,8 +446,20 @@ fn decode_string_data(
             .ok_or_else(build_format_error)?,
         _ => stored_data.to_vec(),
     };
-    let array = BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), data.into(), nulls)?;
+    let (offsets, mut end) = (std::iter::once(0).chain(lengths), 0);
+    let offsets = Vec::from_iter(offsets.map(|length| {
+        end += length as i32;
+        end
+    }));
+    // SAFETY: the offsets ascend from 0, because the sum of all lengths fits 31 bits.
+    let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
+    let array = BinaryArray::try_new(offsets, data.into(), nulls)?;
     let array: ArrayRef = match data_type.is_string() {
+        true if array.value_data().is_ascii() => {
+            let (offsets, data, nulls) = array.into_parts();
+            // SAFETY: any range of ASCII is valid UTF-8.
+            Arc::new(unsafe { StringArray::new_unchecked(offsets, data, nulls) })
+        }
         true => Arc::new(StringArray::try_from_binary(array)?),
         false => Arc::new(array),
     };

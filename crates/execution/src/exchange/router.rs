@@ -16,13 +16,14 @@ use datafusion::physical_plan::PhysicalExpr;
 use hashbrown::HashSet;
 use itertools::Itertools;
 use rumordb_kernels::{
-    IntegerVector, SortedRows, filter_values, list_set_bits, map_values, pack_bits, zip_values,
+    IntegerVector, SortedRows, filter_values, list_set_bits, map_values, pack_bits, update_values,
+    zip_values,
 };
 use rumordb_types::SqlResult;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::encode_columns;
-use super::pending_column::PendingColumn;
+use super::pending_column::{PendingColumn, Permutation};
 use super::{Chunk, hash_keys};
 use crate::batch::{compute_batch_size, take_rows};
 use crate::key_filter::evaluate_keys;
@@ -238,9 +239,9 @@ impl Router {
         if self.pending_destinations.is_empty() {
             return Ok(Vec::new());
         }
-        let (row_indices, ends) = self.sort_pending_rows();
+        let (permutation, ends) = self.sort_pending_rows();
         let columns =
-            self.pending_columns.iter_mut().map(|column| column.take_values(&row_indices));
+            self.pending_columns.iter_mut().map(|column| column.take_values(&permutation));
         let columns: Vec<_> = columns.try_collect()?;
         let (mut chunks, bucket_count) = (Vec::new(), self.routing.bucket_count);
         for (row_range, destinations, input) in self.list_deliveries(&ends) {
@@ -339,11 +340,16 @@ impl Router {
         deliveries
     }
 
-    /// Returns the indices of the collected rows by destination, and where each destination ends.
-    fn sort_pending_rows(&mut self) -> (Vec<u32>, Vec<usize>) {
-        let destinations = std::mem::take(&mut self.pending_destinations);
+    /// Returns the order of the collected rows by destination, and where each destination ends.
+    fn sort_pending_rows(&mut self) -> (Permutation, Vec<usize>) {
+        let mut destinations = std::mem::take(&mut self.pending_destinations);
         let (mut ends, mut row_count) = (vec![0; self.count_destinations() + 2], 0);
-        destinations.iter().for_each(|&destination| ends[destination as usize] += 1);
+        // The index of each row among those of its destination.
+        let ranks = Vec::from_iter(destinations.iter().map(|&destination| {
+            let count = &mut ends[destination as usize];
+            *count += 1;
+            *count as u32 - 1
+        }));
         let mut positions = ends.clone();
         for (position, end) in positions.iter_mut().zip(&mut ends) {
             row_count += std::mem::replace(position, row_count);
@@ -357,14 +363,12 @@ impl Router {
             let keys = keys.map(|(values, max)| {
                 (IntegerVector::from_offsets(values, 0, 1, max), Default::default())
             });
-            return (SortedRows::new(row_count, &keys).concat(), ends);
+            return (Permutation::from_indices(SortedRows::new(row_count, &keys).concat()), ends);
         }
-        let mut row_indices = vec![0; row_count];
-        for (&destination, row) in destinations.iter().zip(0..) {
-            row_indices[positions[destination as usize]] = row;
-            positions[destination as usize] += 1;
-        }
-        (row_indices, ends)
+        update_values(&mut destinations, &ranks, |destination, rank| {
+            positions[destination as usize] as u32 + rank
+        });
+        (Permutation::from_positions(destinations), ends)
     }
 
     fn count_destinations(&self) -> usize {

@@ -2,11 +2,12 @@
 
 use arrow::buffer::BooleanBuffer;
 use datafusion::execution::memory_pool::MemoryReservation;
-use rumordb_kernels::{find_extremes, pack_bits};
+use rumordb_kernels::{find_extremes, map_values, pack_bits, scatter_values};
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
 use super::mix_fingerprint;
+use crate::batch::BATCH_ROW_COUNT;
 
 /// A bitmap of this size stays in the cache of one core, however few its keys.
 const SMALL_BIT_COUNT: u64 = 1 << 21;
@@ -63,12 +64,14 @@ impl KeySet {
     /// Adds `keys`, which must lie within the bounds of [`Self::new`].
     pub fn insert_keys(&mut self, keys: &[i64]) {
         let (words, bitmap_base) = (&mut self.words[..], self.bitmap_base);
-        for &key in keys {
-            let (index, mask) = match bitmap_base {
-                Some(base) => locate_bitmap_bit(key, base, words.len()),
-                None => locate_bloom_bits(key, words.len()),
-            };
-            words[index] |= mask;
+        let word_count = words.len();
+        let locate_bits = move |key| match bitmap_base {
+            Some(base) => locate_bitmap_bit(key, base, word_count),
+            None => locate_bloom_bits(key, word_count),
+        };
+        for keys in keys.chunks(BATCH_ROW_COUNT) {
+            let indices = map_values(keys, move |key| locate_bits(key).0 as u32);
+            scatter_values(words, &indices, keys, |word, key| word | locate_bits(key).1);
         }
     }
 

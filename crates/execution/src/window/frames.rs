@@ -66,10 +66,20 @@ impl Frames {
     ) -> SqlResult<Option<IntegerVector>> {
         let row_count = values.get_length();
         let list_values = || (0..row_count).map(|row| values.get_value(row));
-        let counts = self.sum_values(list_values().map(|value| i64::from(value.is_some())));
+        let counts = match values.get_nulls() {
+            Some(nulls) => self.sum_values(nulls.iter().map(i64::from)),
+            None => zip_values(&self.starts, &self.ends, |start, end| i64::from(end - start)),
+        };
+        let nulls = Some(pack_bits(&counts, |count| count > 0).into());
         let max_sum = values.get_bounds().get_magnitude().saturating_mul(row_count as u128);
         let results = match function {
             AggregateFunction::Count => return Ok(Some(IntegerVector::from_integers(counts))),
+            AggregateFunction::Sum
+                if max_sum <= i64::MAX as u128 && values.get_nulls().is_none() =>
+            {
+                let sums = self.sum_values(values.to_integers().iter().copied());
+                return Ok(Some(IntegerVector::from_integers(sums).with_nulls(nulls)));
+            }
             AggregateFunction::Sum if max_sum <= i128::MAX as u128 => {
                 self.sum_values(list_values().map(Option::unwrap_or_default))
             }
@@ -77,7 +87,6 @@ impl Frames {
             AggregateFunction::Max if self.is_cumulative => self.fold_values(values, i128::max),
             _ => return Ok(None),
         };
-        let nulls = Some(pack_bits(&counts, |count| count > 0).into());
         IntegerVector::from_array(&Decimal128Array::new(results.into(), nulls)).map(Some)
     }
 

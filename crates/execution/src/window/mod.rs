@@ -15,8 +15,9 @@ use arrow::compute::{concat, partition};
 use datafusion::common::ScalarValue;
 use datafusion::execution::async_try_stream;
 use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::window::StandardWindowExpr;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, PhysicalExpr, WindowExpr};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -25,14 +26,14 @@ use rumordb_types::SqlResult;
 
 use self::functions::evaluate_function;
 use crate::batch::*;
-use crate::batch_size::has_variable_size;
+use crate::batch_size::{SMALL_CONSTANT_SIZE, has_variable_size, list_large_value_offsets};
 use crate::key_filter::evaluate_keys;
 use crate::operators::{Operator, OperatorInput};
 
 /// The bytes of a row's frame and partial sum, and of each of its results.
 const FRAME_BYTES_PER_ROW: usize = 48;
 const RESULT_BYTES_PER_ROW: usize = 16;
-/// Functions can copy one text into all rows, so a partition of more batches is streamed if possible.
+/// Functions can copy one long text into all rows, so a partition of more batches is streamed if possible.
 const MAX_TEXT_BATCH_COUNT: usize = 2;
 
 struct WindowProgram {
@@ -40,6 +41,8 @@ struct WindowProgram {
     plan: Arc<dyn ExecutionPlan>,
     functions: Vec<Arc<dyn WindowExpr>>,
     max_batch_count: usize,
+    /// The number of results of variable size, if each is a value of an input column or NULL.
+    copied_text_count: Option<usize>,
 }
 
 /// Returns the equivalent of `plan`, if it computes window functions over a sorted input.
@@ -57,7 +60,8 @@ pub fn convert_plan(plan: &Arc<dyn ExecutionPlan>) -> Option<Operator> {
         None => (plan.downcast_ref::<WindowAggExec>()?.window_expr(), usize::MAX),
     };
     let (plan, functions) = (plan.clone(), functions.to_vec());
-    let program = Arc::new(WindowProgram { plan, functions, max_batch_count });
+    let copied_text_count = count_copied_texts(&functions);
+    let program = Arc::new(WindowProgram { plan, functions, max_batch_count, copied_text_count });
     Some(Arc::new(move |input| {
         let program = program.clone();
         let batches = async_try_stream(move |mut emitter| async move {
@@ -65,6 +69,21 @@ pub fn convert_plan(plan: &Arc<dyn ExecutionPlan>) -> Option<Operator> {
         });
         Ok(batches.boxed())
     }))
+}
+
+/// Computes [`WindowProgram::copied_text_count`].
+fn count_copied_texts(functions: &[Arc<dyn WindowExpr>]) -> Option<usize> {
+    let mut count = 0;
+    for function in functions {
+        if has_variable_size(function.field().ok()?.data_type()) {
+            let window = function.as_any().downcast_ref::<StandardWindowExpr>()?;
+            let call = window.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>()?;
+            // The third argument of `lag` and `lead` is a default value.
+            matches!(call.args(), [value] | [value, _] if value.is::<Column>()).then_some(())?;
+            count += 1;
+        }
+    }
+    Some(count)
 }
 
 impl WindowProgram {
@@ -76,10 +95,15 @@ impl WindowProgram {
         let consumer = MemoryConsumer::new("window partition").with_can_spill(true);
         let reservation = consumer.register(input.context.memory_pool());
         let create_buffer = || BatchBuffer::new(reservation.new_empty());
-        let row_size = FRAME_BYTES_PER_ROW + RESULT_BYTES_PER_ROW * self.functions.len();
+        let row_size = FRAME_BYTES_PER_ROW
+            + RESULT_BYTES_PER_ROW * self.functions.len()
+            + SMALL_CONSTANT_SIZE * self.copied_text_count.unwrap_or(0);
         let (mut batches, mut buffer) = (input.read_batches()?, create_buffer());
         let mut previous_keys = Vec::new();
+        let mut has_large_results = self.copied_text_count.is_none();
         while let Some(mut batch) = batches.try_next().await? {
+            has_large_results |= self.copied_text_count > Some(0)
+                && batch.columns().iter().any(|column| list_large_value_offsets(column).is_some());
             if let Some(start) = self.find_last_partition(&batch, &mut previous_keys)? {
                 // Like every operator, this one may hold one batch without a reservation.
                 buffer.push_batch(batch.slice(0, start), row_size).ok();
@@ -88,7 +112,7 @@ impl WindowProgram {
                 batch = batch.slice(start, batch.num_rows() - start);
             }
             if buffer.push_batch(batch, row_size).is_err()
-                || buffer.count_batches() > self.max_batch_count
+                || has_large_results && buffer.count_batches() > self.max_batch_count
             {
                 let batches =
                     self.check_fallback_memory(buffer.into_stream().chain(batches).boxed());

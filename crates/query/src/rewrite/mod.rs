@@ -24,6 +24,7 @@ mod semi_join_pushdown;
 mod shared_groups;
 mod subqueries;
 mod top_groups;
+mod top_rows;
 mod two_level;
 mod union_aggregates;
 mod unique_arguments;
@@ -64,6 +65,7 @@ pub(crate) use self::subqueries::{
     evaluate_scalar_subqueries, materialize_plan, materialize_recursion_inputs,
 };
 use self::top_groups::select_top_groups;
+use self::top_rows::select_top_rows;
 pub(crate) use self::two_level::SimpleCall;
 use self::union_aggregates::aggregate_union_inputs;
 pub(crate) use self::unique_arguments::remove_needless_distincts;
@@ -88,7 +90,8 @@ pub(crate) fn rewrite_plan(
         .transform_data(|plan| group_distinct_windows(plan, &context))?
         .transform_data(|plan| aggregate_union_inputs(plan, &context))?
         .transform_data(|plan| aggregate_below_period_joins(plan, &context))?;
-    let plan = propagate_keys(context.remove_unused_columns(simplified)?, environment)?;
+    let plan = select_top_rows(context.remove_unused_columns(simplified)?, &context)?;
+    let plan = propagate_keys(plan, environment)?;
     let plan = share_common_aggregates(select_top_groups(plan, &context)?, &context)?;
     context.rewrite_aggregates(context.rewrite_joins(plan)?)
 }

@@ -174,3 +174,40 @@ async fn float_sums_that_spill_equal_the_reference() {
         sum(CASE WHEN k = 7 THEN 'infinity'::float8 END), count(*) FROM sales GROUP BY 1";
     compare_queries(TINY_THRESHOLDS, 1 << 20, 50, [sql]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_rows_of_a_join_equal_the_reference() {
+    let fixture = Fixture::start(3, TINY_THRESHOLDS, generate_tables(30)).await;
+    // The first rows of `sales` suffice, except for the last three joins.
+    let joins = [
+        ("JOIN items i ON i.id = s.k", true),
+        ("LEFT JOIN items i ON i.id = s.k AND i.quantity > 2", true),
+        ("JOIN lines i ON i.k = s.k WHERE s.tag > 'tag-2'", true),
+        ("JOIN items i ON i.id = s.k AND i.id + s.id < 9000 AND i.id + s.id > 8000", false),
+        ("RIGHT JOIN items i ON i.id = s.k", false),
+        ("FULL JOIN items i ON i.id = s.k", false),
+    ];
+    let orderings = ["s.id DESC", "s.quantity NULLS FIRST, s.amount * 2 DESC, s.id"];
+    for ((join, uses_candidates), ordering) in iproduct!(joins, orderings) {
+        // Rows that are tied have equal columns.
+        let sql = format!(
+            "SELECT s.id, s.amount, i.id IS NULL FROM sales s {join} ORDER BY {ordering} LIMIT 4 OFFSET 1"
+        );
+        let actual = fixture.run_query(&sql, QuerySettings::default()).await.expect(&sql);
+        assert_eq!(actual, fixture.run_reference(&sql).await.unwrap(), "{sql}");
+        let plan = fixture.explain_query(&sql, QuerySettings::default()).await;
+        assert_eq!(plan.contains("sales"), !uses_candidates, "{sql}\n{plan}");
+    }
+    fixture.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn extremes_of_texts_equal_the_reference() {
+    let queries = ["k", "id / 2", "ROLLUP (quantity)"].map(|key| {
+        format!(
+            "SELECT min(tag), max(repeat(tag, quantity) || id) FILTER (WHERE k > 9), count(*) \
+             FROM sales GROUP BY {key}"
+        )
+    });
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 40, queries).await;
+}

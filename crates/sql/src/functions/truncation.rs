@@ -17,7 +17,7 @@ use rumordb_types::SqlResult;
 use super::calendar::{find_unit_length, truncate_to_unit};
 use super::temporal_cast::build_time_range;
 use super::{apply_to_arrays, build_preimage};
-use crate::infinity::shift_finite;
+use crate::infinity::{is_infinite_timestamp, shift_finite};
 use crate::text::datetime::MICROSECONDS_PER_DAY;
 
 pub(super) static DATE_TRUNC: LazyLock<Arc<ScalarUDF>> =
@@ -89,6 +89,7 @@ impl ScalarUDFImpl for DateTrunc {
 }
 
 fn truncate_instants(unit: &str, array: &ArrayRef) -> SqlResult<ArrayRef> {
+    const MAX_CACHED_DAY_COUNT: usize = 1024;
     let instants = array.as_primitive::<TimestampMicrosecondType>();
     // The length of a period, and how long before 1970 one began. 1970 began on a Thursday.
     let period = match unit {
@@ -100,14 +101,18 @@ fn truncate_instants(unit: &str, array: &ArrayRef) -> SqlResult<ArrayRef> {
             shift_finite(instant, -instant.wrapping_add(offset).rem_euclid(length))
         }),
         None => {
-            // An instant between another and the start of that one's period has the same start.
-            let known_range = Cell::new((1, 0));
+            // All instants of a day have the same start, so each slot keeps that of one day.
+            let slot_count = instants.len().next_power_of_two().min(MAX_CACHED_DAY_COUNT);
+            let slots = vec![Cell::new((i64::MIN, 0)); slot_count];
             instants.try_unary(|instant| {
-                let (start, end) = known_range.get();
-                if !(start..=end).contains(&instant) {
-                    known_range.set((truncate_to_unit(unit, instant)?, instant));
+                let day = instant.div_euclid(MICROSECONDS_PER_DAY);
+                let slot = &slots[day as usize & (slot_count - 1)];
+                if is_infinite_timestamp(instant) {
+                    return Ok(instant);
+                } else if slot.get().0 != day {
+                    slot.set((day, truncate_to_unit(unit, instant)?));
                 }
-                SqlResult::Ok(known_range.get().0)
+                SqlResult::Ok(slot.get().1)
             })?
         }
     };

@@ -1,9 +1,12 @@
 //! Drops the rows that cannot be among the first of their window partition, before they are sorted.
 //!
-//! The filter buffers its input. Whenever the buffer has grown by a constant factor, it keeps the first
+//! For a low limit, [`candidates`] drops rows by their first sort key alone. Unless that suffices,
+//! the filter buffers the rest. Whenever the buffer has grown by a constant factor, it keeps the first
 //! rows of each window partition. For a low limit it finds their sort keys by hashing, and sorts at most
 //! the rows that remain. It emits the kept rows and starts anew when it lacks memory.
 //! The kept rows stay in the order of the input, whose properties the operator declares.
+
+mod candidates;
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
 };
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rumordb_kernels::{
     GroupTable, IntegerVector, LeadingRows, PartialAggregator, filter_values, gather_values,
@@ -25,12 +28,13 @@ use rumordb_kernels::{
 use rumordb_sql::wrap_error;
 use rumordb_types::SqlResult;
 
+use self::candidates::{can_find_candidates, find_candidates};
 use crate::batch::*;
 use crate::runtime::{TimeSlice, yield_periodically};
 use crate::sort::{buffer_for_sort, can_convert_keys, emit_rows, evaluate_sort_key, sort_rows};
 
-/// The rows are sorted when they are this many, and this multiple of those that the last sort kept.
-const MIN_SORTED_ROW_COUNT: usize = 1 << 16;
+/// The rows are filtered when they have reserved this size, and this multiple of what the last pass kept.
+const MIN_FILTERED_SIZE: usize = 4 << 20;
 const GROWTH_FACTOR: usize = 6;
 /// Without a sort, a row can take time in proportion to the limit.
 const MAX_HASHED_LIMIT: usize = 128;
@@ -105,8 +109,11 @@ impl ExecutionPlan for RankFilterExec {
         if !can_convert_keys(&filter.keys, &self.schema()) {
             return Ok(input);
         }
-        let batches =
-            filter.filter_stream(convert_stream(Ok(input)).map_err(wrap_error)?, &context);
+        let input = convert_stream(Ok(input)).map_err(wrap_error)?;
+        let batches = match can_find_candidates(&filter, &self.schema()) {
+            true => filter.filter_candidates(input, context),
+            false => Arc::new(filter).filter_stream(input, &context),
+        };
         Ok(wrap_stream(self.schema(), yield_periodically(batches)))
     }
 }
@@ -127,15 +134,37 @@ enum Ranking {
     DenseRank,
 }
 
+fn register_consumer(context: &TaskContext) -> MemoryReservation {
+    MemoryConsumer::new("rank filter").with_can_spill(true).register(context.memory_pool())
+}
+
 impl RankFilter {
     /// Returns the filter for `ORDER BY keys LIMIT limit`.
     pub fn for_limit(keys: Vec<PhysicalSortExpr>, limit: usize) -> Self {
         Self { keys, partition_key_count: 0, limit, ranking: Ranking::RowNumber }
     }
 
-    pub fn filter_stream(self, input: BatchStream, context: &TaskContext) -> BatchStream {
-        let consumer = MemoryConsumer::new("rank filter").with_can_spill(true);
-        let reservation = consumer.register(context.memory_pool());
+    /// Filters `input` by the first sort key, and by all keys if the first candidates are tied.
+    fn filter_candidates(self, input: BatchStream, context: Arc<TaskContext>) -> BatchStream {
+        let filter = Arc::new(self);
+        let mut candidates =
+            find_candidates(filter.clone(), input, register_consumer(&context)).fuse();
+        let batches = async move {
+            let first = candidates.try_next().await?;
+            let are_tied = matches!(first, Some((_, true)));
+            let candidates = stream::iter(first.map(Ok)).chain(candidates);
+            let batches = candidates.map_ok(|(batch, _)| batch).boxed();
+            SqlResult::Ok(if are_tied { filter.filter_stream(batches, &context) } else { batches })
+        };
+        stream::once(batches).try_flatten().boxed()
+    }
+
+    pub fn filter_stream(
+        self: Arc<Self>,
+        input: BatchStream,
+        context: &TaskContext,
+    ) -> BatchStream {
+        let reservation = register_consumer(context);
         let batches = async_try_stream(move |mut emitter| async move {
             self.emit_output(input, reservation, &mut emitter).await
         });
@@ -149,27 +178,26 @@ impl RankFilter {
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
         let mut buffer = BatchBuffer::new(reservation.new_empty());
-        let (mut row_count, mut max_row_count) = (0, MIN_SORTED_ROW_COUNT);
+        let (mut row_count, mut max_size) = (0, MIN_FILTERED_SIZE);
         let mut next_batch = input.try_next().await?;
         while let Some(batch) = next_batch {
             let schema = batch.schema();
             row_count += batch.num_rows();
             let has_memory = buffer_for_sort(&mut buffer, batch);
             next_batch = input.try_next().await?;
-            if has_memory && row_count < max_row_count && next_batch.is_some() {
+            if has_memory && buffer.reservation.size() < max_size && next_batch.is_some() {
                 continue;
             }
             let rows = buffer.concatenate_batches(&schema)?;
             let mut kept_rows = self.select_rows(&rows).await?;
             if next_batch.is_none() || (!has_memory && 4 * kept_rows.len() > row_count) {
-                for indices in std::mem::take(&mut kept_rows).chunks(BATCH_ROW_COUNT) {
-                    emit_rows(&rows, indices, emitter).await?;
-                }
+                let indices = std::mem::take(&mut kept_rows);
+                emit_rows(&rows, indices.chunks(BATCH_ROW_COUNT), emitter).await?;
             }
             row_count = kept_rows.len();
-            max_row_count = max_row_count.max(GROWTH_FACTOR * row_count);
             buffer = BatchBuffer::new(reservation.new_empty());
             buffer_for_sort(&mut buffer, take_rows(&rows, &kept_rows)?);
+            max_size = max_size.max(GROWTH_FACTOR * buffer.reservation.size());
         }
         Ok(())
     }
