@@ -1,6 +1,7 @@
 """Time ad-hoc queries over a web shop on rumordb and DuckDB, and compare every answer.
 
-Scale factor 1 has 10 million orders. The engine was not tuned on this schema or on these queries.
+Scale factor 1 has 10 million orders. The engine was profiled with `queries.sql`, but not with
+the default, `queries_2.sql`.
 """
 
 from decimal import Decimal
@@ -17,11 +18,15 @@ ORDER_COUNT = 10_000_000
 
 def main() -> None:
     """Run the comparison."""
-    arguments = build_argument_parser(__doc__).parse_args()
-    run_comparison(partial(generate_workload, arguments.scale_factor), arguments)
+    parser = build_argument_parser(__doc__)
+    parser.add_argument("--queries", type=Path, default=WORKLOAD_DIRECTORY / "queries_2.sql")
+    arguments = parser.parse_args()
+    run_comparison(partial(generate_workload, arguments.scale_factor, arguments.queries), arguments)
 
 
-def generate_workload(scale_factor: Decimal, output_directory: Path) -> tuple[str, dict[str, str]]:
+def generate_workload(
+    scale_factor: Decimal, query_path: Path, output_directory: Path
+) -> tuple[str, dict[str, str]]:
     """Write the tables to `output_directory`, and return the DDL and the queries."""
     with duckdb.connect() as connection:
         connection.execute("SET enable_progress_bar = false")
@@ -34,8 +39,7 @@ def generate_workload(scale_factor: Decimal, output_directory: Path) -> tuple[st
         )
         for table, sql in read_queries(WORKLOAD_DIRECTORY / "tables.sql").items():
             connection.sql(sql).write_parquet(str(output_directory / f"{table}.parquet"))
-    queries = read_queries(WORKLOAD_DIRECTORY / "queries.sql")
-    return (WORKLOAD_DIRECTORY / "schema.sql").read_text(), queries
+    return (WORKLOAD_DIRECTORY / "schema.sql").read_text(), read_queries(query_path)
 
 
 if __name__ == "__main__":

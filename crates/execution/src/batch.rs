@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::compute::concat;
+use arrow::compute::{concat, concat_batches};
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::{SendableRecordBatchStream, TryEmitter};
@@ -12,12 +12,14 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rumordb_kernels::take_array;
-use rumordb_sql::{convert_error, wrap_error};
+use rumordb_sql::{MAX_UNRESERVED_SIZE, convert_error, wrap_error};
 pub use rumordb_types::array::compute_batch_size;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 /// The rows that an operator emits at once.
 pub const BATCH_ROW_COUNT: usize = 8192;
+/// A batch with fewer rows is concatenated with the next.
+const MIN_COALESCED_ROW_COUNT: usize = BATCH_ROW_COUNT / 8;
 /// Row indices and the offsets of a text column have 32 bits.
 const MAX_BUFFER_SIZE: usize = i32::MAX as usize;
 
@@ -60,6 +62,27 @@ pub async fn emit_stream(mut batches: BatchStream, emitter: &mut BatchEmitter) -
         emitter.emit(batch).await;
     }
     Ok(())
+}
+
+/// Concatenates the consecutive batches of `batches` that have few rows and few bytes.
+pub fn coalesce_batches(batches: BatchStream) -> BatchStream {
+    let read_batch = async |mut batches: stream::Fuse<BatchStream>| {
+        let (mut parts, mut row_count, mut size) = (Vec::new(), 0, 0);
+        while row_count < MIN_COALESCED_ROW_COUNT && size < MAX_UNRESERVED_SIZE / 4 {
+            let Some(batch) = batches.try_next().await? else { break };
+            row_count += batch.num_rows();
+            if row_count < MIN_COALESCED_ROW_COUNT {
+                size += compute_batch_size(&batch);
+            }
+            parts.push(batch);
+        }
+        let batch = match &parts[..] {
+            [first, _, ..] => Some(concat_batches(first.schema_ref(), &parts)?),
+            _ => parts.pop(),
+        };
+        Ok(batch.map(|batch| (batch, batches)))
+    };
+    stream::try_unfold(batches.fuse(), read_batch).boxed()
 }
 
 /// Batches that an operator collects in order to concatenate them.

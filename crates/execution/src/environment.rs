@@ -219,8 +219,9 @@ impl TaskEnvironment {
     }
 
     /// Runs the future that `start_task` returns as [`Self::run_metered`] does. If that lacks memory
-    /// which other queries hold, starts it again once they have freed it. It also starts again after
-    /// it has been preempted, unless it reads a stream.
+    /// which other queries hold, starts it again once they have freed it. If the query's own operators
+    /// held the memory, starts it again with their minimum. It also starts again after it has been
+    /// preempted, unless it reads a stream.
     pub(crate) async fn run_restartable<T: Send + 'static, F>(
         &self,
         start_task: impl Fn() -> F,
@@ -232,6 +233,7 @@ impl TaskEnvironment {
             .find(|source| matches!(source, Source::Streaming { .. }));
         let mut restart_count = 0;
         while restart_count < MAX_RESTART_COUNT && self.assignment.kind != TaskKind::Sink {
+            let was_constrained = self.ticket.is_constrained();
             let task = self.run_metered(start_task());
             let result = match stream {
                 Some(_) => Some(task.await),
@@ -246,12 +248,11 @@ impl TaskEnvironment {
             if !lacks_memory {
                 return result;
             }
-            let Some(oldest_competitor) =
-                self.executor.admission.wait_for_memory(&self.ticket).await
-            else {
-                return result;
-            };
-            restart_count += usize::from(oldest_competitor > self.get_query_id());
+            match self.executor.admission.wait_for_memory(&self.ticket).await {
+                Some(oldest) => restart_count += usize::from(oldest > self.get_query_id()),
+                None if !was_constrained && self.ticket.constrain_operators() => {}
+                None => return result,
+            }
             if let Some(&Source::Streaming { attempt, .. }) = stream {
                 // A stream can be read once, so the scheduler must start its producer again too.
                 self.lost_input.get_or_init(|| attempt);

@@ -10,6 +10,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties,
@@ -18,8 +19,8 @@ use parking_lot::Mutex;
 use rumordb_sql::{convert_error, hide_unique_keys, wrap_error};
 use rumordb_types::{SqlError, SqlResult};
 
-use crate::batch::{BatchStream, convert_stream, wrap_stream};
-use crate::batch_size::SliceExec;
+use crate::batch::{BatchStream, coalesce_batches, convert_stream, wrap_stream};
+use crate::batch_size::{SliceExec, has_variable_size};
 use crate::join::JoinExec;
 use crate::scan::limit_scan;
 use crate::{KeyFilterExec, TaskEnvironment, aggregate, sort, window, yield_periodically};
@@ -59,7 +60,22 @@ pub fn instantiate_plan(plan: Plan) -> Result<Plan> {
             None => Transformed::new_transformed(node, is_sort || is_sliced),
         })
     };
-    plan.transform_down(instantiate_operator).data()
+    plan.transform_down(instantiate_operator)?.data.transform_up(bound_repartition).data()
+}
+
+/// Makes a repartition of values of any size collect its batches by their bytes too. DataFusion's counts
+/// only rows, and holds such a batch for each thread without a reservation.
+fn bound_repartition(node: Plan) -> Result<Transformed<Plan>> {
+    let repartition = node.downcast_ref::<RepartitionExec>().filter(|repartition| {
+        !repartition.preserve_order()
+            && node.schema().fields().iter().any(|field| has_variable_size(field.data_type()))
+    });
+    let Some(repartition) = repartition else { return Ok(Transformed::no(node)) };
+    Ok(Transformed::yes(Arc::new(OperatorExec {
+        input: Arc::new(repartition.clone().with_batch_size(1)?),
+        properties: node.properties().clone(),
+        operator: Arc::new(|input| Ok(coalesce_batches(input.read_batches()?))),
+    })))
 }
 
 /// An operator with one input: a function that returns the output of one partition.

@@ -106,7 +106,8 @@ impl ValueInterner {
     pub fn find_ids(&self, array: &ArrayRef) -> SqlResult<Vec<Option<u32>>> {
         let find_id = |value: Option<&[u8]>| {
             let value = value?;
-            if let word @ ..LONG_WORD = pack_word(value, value.len()) {
+            let word = pack_word(value, value.len());
+            if word != LONG_WORD {
                 return self.short_values.find_id(word).ok();
             }
             let is_equal =

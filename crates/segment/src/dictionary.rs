@@ -11,10 +11,11 @@ use rumordb_types::{ColumnType, HashRange, SqlError, SqlResult};
 use crate::byte_page::{BytePageReader, concatenate_parts};
 use crate::cache::{CacheKey, Cacheable};
 use crate::footer::{BytePage, DictionaryPages, HashPage};
-use crate::gather::gather_texts;
+use crate::gather::{MAX_CACHED_SIZE, PREFETCH_ROW_COUNT, gather_texts};
 use crate::hash_list::{HASH_BLOCK_SIZE, decode_hash_page, encode_hashes, find_hash_pages};
 use crate::page::{PageReader, PageSource};
 use crate::physical::{build_byte_array, build_integer_array};
+use crate::prefetch_address;
 
 /// A page of byte strings is slow to decode, so a smaller dictionary is cached whole.
 const MIN_BYTE_PAGES_PER_CODE: usize = 16;
@@ -56,7 +57,16 @@ impl DictionaryEntries {
     pub fn take_values(&self, column_type: ColumnType, codes: &UInt32Array) -> SqlResult<ArrayRef> {
         match self {
             Self::Integers(integers) => {
-                let values = codes.values().iter().map(|&code| integers[code as usize]).collect();
+                let indices = &codes.values()[..];
+                let read_integer = |(row, &code): (usize, &u32)| {
+                    let later = indices[(indices.len() - 1).min(row + PREFETCH_ROW_COUNT)];
+                    prefetch_address(integers.as_ptr().wrapping_add(later as usize));
+                    integers[code as usize]
+                };
+                let values = match size_of_val(&integers[..]) > MAX_CACHED_SIZE {
+                    true => indices.iter().enumerate().map(read_integer).collect(),
+                    false => indices.iter().map(|&code| integers[code as usize]).collect(),
+                };
                 Ok(build_integer_array(column_type, values, codes.nulls().cloned()))
             }
             Self::Bytes { values, .. } => match values.as_string_opt() {

@@ -14,8 +14,8 @@ use crate::prefetch_address;
 /// A value up to this size is copied together with the bytes after it, which the next one overwrites.
 const SHORT_COPY_SIZE: usize = 32;
 /// The offsets and values of a larger array are prefetched this many rows ahead.
-const MAX_CACHED_SIZE: usize = 1 << 19;
-const PREFETCH_ROW_COUNT: usize = 32;
+pub(crate) const MAX_CACHED_SIZE: usize = 1 << 19;
+pub(crate) const PREFETCH_ROW_COUNT: usize = 32;
 
 /// Like [`gather_bytes`], for the values of `texts`, whose own NULLs it ignores.
 pub fn gather_texts(

@@ -131,6 +131,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use super::*;
+    use crate::admission::SpillableBuffer;
 
     /// A process of 2,000 bytes with one cache.
     #[derive(Debug)]
@@ -178,6 +179,21 @@ mod tests {
         std::thread::sleep(SHRINK_INTERVAL);
         governor.reclaim_memory(0);
         assert_eq!(process.cache_limit.load(Relaxed), usize::MAX);
+    }
+
+    impl SpillableBuffer for FakeProcess {
+        fn spill_content(&self) -> usize {
+            self.query_size.swap(0, Relaxed)
+        }
+    }
+
+    #[test]
+    fn buffers_spill_once_the_caches_cannot_supply_the_spill_headroom() {
+        let (process, governor) = build_governor();
+        governor.buffers.register_buffer(Arc::<FakeProcess>::downgrade(&process));
+        process.query_size.store(1500, Relaxed);
+        assert_eq!((governor.reclaim_memory(0), process.query_size.load(Relaxed)), (400, 1500));
+        assert_eq!((governor.reclaim_memory(100), process.query_size.load(Relaxed)), (1900, 0));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -66,6 +66,10 @@ pub struct Ticket {
     memory_size: AtomicUsize,
     /// The bytes of all queries of the role, if it has a limit.
     role_memory_size: Option<Arc<AtomicUsize>>,
+    /// Whether an operator that can spill has held more than its minimum.
+    has_used_optional_memory: AtomicBool,
+    /// Whether each such operator now spills at its minimum.
+    is_constrained: AtomicBool,
     activity: Mutex<Activity>,
     /// Fails the running tasks of the query when the process has no memory left.
     pub(super) eviction: Notify,
@@ -99,6 +103,8 @@ impl Ticket {
             admission,
             share,
             memory_size: 0.into(),
+            has_used_optional_memory: false.into(),
+            is_constrained: false.into(),
             activity: activity.into(),
             eviction: Notify::new(),
             preemption: Notify::new(),
@@ -153,6 +159,19 @@ impl Ticket {
                 None
             }
         }
+    }
+
+    /// Makes each operator of the query spill at its minimum size from now on, unless none has exceeded
+    /// that size. Returns whether a task that lacked memory before may then succeed.
+    pub fn constrain_operators(&self) -> bool {
+        let can_succeed = self.has_used_optional_memory.load(Relaxed);
+        self.is_constrained.fetch_or(can_succeed, Relaxed);
+        can_succeed
+    }
+
+    /// Returns whether [`Self::constrain_operators`] has had an effect.
+    pub fn is_constrained(&self) -> bool {
+        self.is_constrained.load(Relaxed)
     }
 
     pub(super) fn set_paused(&self, is_paused: bool) {
@@ -223,7 +242,9 @@ impl Ticket {
             let (size, headroom) =
                 (additional + reservation.size(), memory.caches.get_spill_headroom());
             let eighths = if reservation.size() > limit / 16 { 5 } else { 7 };
-            memory.can_reserve(additional, limit / 8 * eighths)
+            self.has_used_optional_memory.store(true, Relaxed);
+            !self.is_constrained()
+                && memory.can_reserve(additional, limit / 8 * eighths)
                 && memory.can_allocate(size, headroom)
         } else {
             memory.can_reserve(additional, limit / 8 * 7) && memory.can_allocate(additional, 0)

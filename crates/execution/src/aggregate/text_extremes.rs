@@ -1,12 +1,12 @@
-//! The grouped `min` and `max` of text.
+//! The grouped `min` and `max` of text and of bytes, such as the pairs of `max_by`.
 //!
 //! DataFusion's accumulator takes time for every group in every batch, and has one allocation for each
-//! group. This one compares the first bytes of a text as one integer, which is all of a short text.
+//! group. This one has a single buffer, and compares the first bytes of a text as one integer, which is all of a short text.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, StringArray};
-use arrow::buffer::NullBuffer;
+use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -17,12 +17,13 @@ use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFuncti
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use itertools::Itertools;
-use rumordb_kernels::gather_values;
+use rumordb_segment::prefetch_address;
 
 /// A *prefix* holds up to this many bytes of a text, and then its length plus one. NULL has the prefix 0.
 const PREFIX_LENGTH: usize = 15;
 /// The last byte of the prefix of any longer text.
 const LONG_MARKER: u8 = PREFIX_LENGTH as u8 + 2;
+const PREFETCH_ROW_COUNT: usize = 16;
 
 /// Returns the equivalent of `plan`, if it is a grouped aggregate with a `min` or `max` of text.
 pub fn replace_text_extremes(
@@ -30,7 +31,7 @@ pub fn replace_text_extremes(
 ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
     let is_text_extreme = |call: &Arc<AggregateFunctionExpr>| {
         matches!(call.fun().name(), "min" | "max")
-            && *call.field().data_type() == DataType::Utf8
+            && matches!(call.field().data_type(), DataType::Utf8 | DataType::Binary)
             && call.order_bys().is_empty()
     };
     let Some(aggregate) = plan.downcast_ref::<AggregateExec>().filter(|aggregate| {
@@ -70,8 +71,8 @@ impl AggregateUDFImpl for TextExtreme {
         self.0.signature()
     }
 
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Utf8)
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        self.0.return_type(argument_types)
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
@@ -86,25 +87,51 @@ impl AggregateUDFImpl for TextExtreme {
         true
     }
 
-    fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Extremes { is_min: self.name() == "min", ..Extremes::default() }))
+    fn create_groups_accumulator(
+        &self,
+        arguments: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let (is_min, is_binary) =
+            (self.name() == "min", *arguments.return_type() == DataType::Binary);
+        Ok(Box::new(Extremes { is_min, is_binary, ..Extremes::default() }))
     }
 }
 
 #[derive(Default)]
 struct Extremes {
     is_min: bool,
-    prefixes: Vec<u128>,
-    /// The whole text of each group whose prefix ends with [`LONG_MARKER`]. Later groups may be missing.
-    long_texts: Vec<Box<[u8]>>,
-    long_text_size: usize,
+    is_binary: bool,
+    groups: Vec<Extreme>,
+    /// The long texts of `groups`, among those that have been replaced.
+    bytes: Vec<u8>,
+    /// The size of the former.
+    used_size: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Extreme {
+    prefix: u128,
+    /// The range of a long text in [`Extremes::bytes`]. It is empty for any other value.
+    start: usize,
+    length: usize,
 }
 
 impl Extremes {
-    fn replace_long_text(&mut self, group: usize, text: &[u8]) {
-        self.long_texts.resize(self.long_texts.len().max(group + 1), Box::default());
-        let previous_text = std::mem::replace(&mut self.long_texts[group], text.into());
-        self.long_text_size = self.long_text_size + text.len() - previous_text.len();
+    fn get_long_text(&self, extreme: Extreme) -> &[u8] {
+        &self.bytes[extreme.start..][..extreme.length]
+    }
+
+    /// Frees the replaced texts, if they outweigh the work of copying the others.
+    fn compact_bytes(&mut self) {
+        if self.bytes.len() <= 2 * self.used_size + size_of_val(&self.groups[..]) {
+            return;
+        }
+        let previous_bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(self.used_size));
+        for Extreme { start, length, .. } in &mut self.groups {
+            let text = &previous_bytes[*start..][..*length];
+            *start = self.bytes.len();
+            self.bytes.extend_from_slice(text);
+        }
     }
 }
 
@@ -116,28 +143,30 @@ impl GroupsAccumulator for Extremes {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.prefixes.resize(group_count, 0);
-        let texts = apply_filter(&values[0], filter)?;
-        let texts = texts.as_string::<i32>();
-        // Loading all prefixes first overlaps their cache misses.
-        let indices = Vec::from_iter(groups.iter().map(|&group| group as u32));
-        std::hint::black_box(gather_values(&self.prefixes, &indices, |prefix| prefix as u8));
+        self.groups.resize(group_count, Extreme::default());
+        let texts = cast(&apply_filter(&values[0], filter)?, &DataType::Binary)?;
+        let texts = texts.as_binary::<i32>();
         for (row, &group) in groups.iter().enumerate().filter(|&(row, _)| texts.is_valid(row)) {
-            let text = texts.value(row).as_bytes();
-            let (prefix, current) = (compute_prefix(text), self.prefixes[group]);
-            let is_better = match prefix == current {
+            if let Some(&later) = groups.get(row + PREFETCH_ROW_COUNT) {
+                prefetch_address(&self.groups[later]);
+            }
+            let (text, current) = (texts.value(row), self.groups[group]);
+            let prefix = compute_prefix(text);
+            let is_better = match prefix == current.prefix {
                 true if prefix as u8 != LONG_MARKER => false,
-                true if self.is_min => *text < *self.long_texts[group],
-                true => *text > *self.long_texts[group],
-                false => current == 0 || (prefix < current) == self.is_min,
+                true if self.is_min => text < self.get_long_text(current),
+                true => text > self.get_long_text(current),
+                false => current.prefix == 0 || (prefix < current.prefix) == self.is_min,
             };
             if is_better {
-                self.prefixes[group] = prefix;
-                if prefix as u8 == LONG_MARKER {
-                    self.replace_long_text(group, text);
-                }
+                let long_text = if prefix as u8 == LONG_MARKER { text } else { &[] };
+                let (start, length) = (self.bytes.len(), long_text.len());
+                self.bytes.extend_from_slice(long_text);
+                self.used_size = self.used_size + length - current.length;
+                self.groups[group] = Extreme { prefix, start, length };
             }
         }
+        self.compact_bytes();
         Ok(())
     }
 
@@ -146,22 +175,23 @@ impl GroupsAccumulator for Extremes {
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        let prefixes = emit_to.take_needed(&mut self.prefixes);
-        let long_count = self.long_texts.len().min(prefixes.len());
-        let long_texts = Vec::from_iter(self.long_texts.drain(..long_count));
-        self.long_text_size -= long_texts.iter().map(|text| text.len()).sum::<usize>();
-        if self.long_texts.is_empty() {
-            self.long_texts = Vec::new();
-        }
-        let mut texts = BinaryBuilder::with_capacity(prefixes.len(), 0);
-        for (group, prefix) in prefixes.into_iter().enumerate() {
-            match prefix as u8 {
+        let groups = emit_to.take_needed(&mut self.groups);
+        let mut texts = BinaryBuilder::with_capacity(groups.len(), 0);
+        for extreme in groups {
+            match extreme.prefix as u8 {
                 0 => texts.append_null(),
-                LONG_MARKER => texts.append_value(&long_texts[group]),
-                marker => texts.append_value(&prefix.to_be_bytes()[..usize::from(marker) - 1]),
+                LONG_MARKER => texts.append_value(self.get_long_text(extreme)),
+                marker => {
+                    texts.append_value(&extreme.prefix.to_be_bytes()[..usize::from(marker) - 1])
+                }
             }
+            self.used_size -= extreme.length;
         }
-        Ok(Arc::new(StringArray::try_from_binary(texts.finish())?))
+        self.compact_bytes();
+        Ok(match self.is_binary {
+            true => Arc::new(texts.finish()),
+            false => Arc::new(StringArray::try_from_binary(texts.finish())?),
+        })
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
@@ -177,24 +207,26 @@ impl GroupsAccumulator for Extremes {
     }
 
     fn size(&self) -> usize {
-        16 * (self.prefixes.capacity() + self.long_texts.capacity()) + self.long_text_size
+        size_of::<Extreme>() * self.groups.capacity() + self.bytes.capacity()
     }
 }
 
 /// Returns `texts` with NULL in the rows that `filter` rejects.
 fn apply_filter(texts: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef> {
     let Some(filter) = filter else { return Ok(texts.clone()) };
-    let selected = NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls());
-    let (offsets, bytes, nulls) = texts.as_string::<i32>().clone().into_parts();
-    let nulls = NullBuffer::union(nulls.as_ref(), selected.as_ref());
-    Ok(Arc::new(StringArray::try_new(offsets, bytes, nulls)?))
+    let selected =
+        filter.nulls().map_or(filter.values().clone(), |nulls| nulls.inner() & filter.values());
+    Ok(nullif(texts, &(!&selected).into())?)
 }
 
 /// Returns an integer with the order of `text`, except among long texts that start alike.
 fn compute_prefix(text: &[u8]) -> u128 {
-    let (mut bytes, length) = ([0; PREFIX_LENGTH + 1], text.len().min(PREFIX_LENGTH));
-    bytes[..length].copy_from_slice(&text[..length]);
-    u128::from_be_bytes(bytes) | (text.len() as u128 + 1).min(LONG_MARKER.into())
+    if let Some(&bytes) = text.first_chunk() {
+        return u128::from_be_bytes(bytes) & !0xff | u128::from(LONG_MARKER);
+    }
+    let mut bytes = [0; PREFIX_LENGTH + 1];
+    bytes[..text.len()].copy_from_slice(text);
+    u128::from_be_bytes(bytes) | (text.len() as u128 + 1)
 }
 
 #[cfg(test)]
@@ -211,7 +243,7 @@ mod tests {
             is_min: bool,
         ) {
             let mut extremes = Extremes { is_min, ..Extremes::default() };
-            extremes.prefixes.resize(4, 0);
+            extremes.groups.resize(4, Extreme::default());
             for rows in rows.chunks(9) {
                 let (groups, texts, flags): (Vec<_>, Vec<_>, Vec<_>) = rows.iter().cloned().multiunzip();
                 let texts: ArrayRef = Arc::new(StringArray::from(texts));
@@ -223,7 +255,7 @@ mod tests {
                 let texts = selected.filter_map(|row| row.1.as_deref());
                 prop_assert_eq!(actual, if is_min { texts.min() } else { texts.max() });
             }
-            prop_assert_eq!(extremes.long_text_size, 0);
+            prop_assert_eq!((extremes.used_size, extremes.bytes.len()), (0, 0));
         }
     }
 }

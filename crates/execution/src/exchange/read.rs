@@ -5,7 +5,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::Result;
@@ -20,13 +19,13 @@ use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rumordb_sql::{MAX_UNRESERVED_SIZE, wrap_error};
+use rumordb_sql::wrap_error;
 use rumordb_types::{NodeId, SqlError, SqlResult, SqlState};
 
-use super::encoding::{MAX_CHUNK_ROW_COUNT, decode_batch};
+use super::encoding::decode_batch;
 use super::fetch::{FetchError, FetchRequest, Page, fetch_page};
 use super::{Chunk, ExchangeKind, PAGE_SIZE, Source, StageInput};
-use crate::batch::wrap_stream;
+use crate::batch::{coalesce_batches, wrap_stream};
 use crate::runtime::yield_periodically;
 use crate::{SelfJoinInput, StageIndex, TaskEnvironment};
 
@@ -34,8 +33,6 @@ use crate::{SelfJoinInput, StageIndex, TaskEnvironment};
 const FETCH_WINDOW_SIZE: usize = 4 << 20;
 /// A hash share up to this size is fetched in one call for all buckets, instead of one per bucket.
 const SHARED_FETCH_LIMIT: u64 = 256 << 10;
-/// Smaller chunks are concatenated.
-const MIN_BATCH_ROW_COUNT: usize = MAX_CHUNK_ROW_COUNT / 8;
 
 /// Reads this task's share of another stage's output.
 ///
@@ -288,28 +285,6 @@ pub(super) fn decode_pages(
     pages: PageStream,
     schema: SchemaRef,
 ) -> BoxStream<'static, SqlResult<RecordBatch>> {
-    let chunks =
-        pages.map_ok(|chunks| stream::iter(chunks).map(SqlResult::Ok)).try_flatten().fuse();
-    let read_batch =
-        async |(mut chunks, schema): (BoxStream<'static, SqlResult<Chunk>>, SchemaRef)| {
-            let (mut batches, mut row_count, mut size) = (Vec::new(), 0, 0);
-            while row_count < MIN_BATCH_ROW_COUNT && size < MAX_UNRESERVED_SIZE / 4 {
-                let Some(chunk) = chunks.try_next().await? else { break };
-                let batch = decode_batch(&chunk.bytes, &schema)?;
-                row_count += batch.num_rows();
-                size += batch
-                    .columns()
-                    .iter()
-                    .map(|column| column.get_buffer_memory_size())
-                    .sum::<usize>();
-                batches.push(batch);
-            }
-            let batch = if batches.len() > 1 {
-                Some(concat_batches(&schema, &batches)?)
-            } else {
-                batches.pop()
-            };
-            Ok(batch.map(|batch| (batch, (chunks, schema))))
-        };
-    stream::try_unfold((chunks.boxed(), schema), read_batch).boxed()
+    let chunks = pages.map_ok(|chunks| stream::iter(chunks).map(SqlResult::Ok)).try_flatten();
+    coalesce_batches(chunks.map(move |chunk| decode_batch(&chunk?.bytes, &schema)).boxed())
 }

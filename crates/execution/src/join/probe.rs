@@ -18,7 +18,7 @@ use rumordb_sql::{RowSlice, convert_error};
 use rumordb_types::SqlResult;
 
 use super::hoisting::{HoistedFilter, hoist_filter};
-use super::table::{HashTable, RowPairs};
+use super::table::{HashTable, RowPairs, Search};
 use super::{BUILD, JoinProgram, PROBE, SingleRows};
 use crate::batch::{BATCH_ROW_COUNT, BatchEmitter, build_batch};
 use crate::batch_size::{RowSizes, list_large_value_offsets};
@@ -36,6 +36,9 @@ pub struct IndexedRows {
     table: HashTable,
     /// Empty unless the join emits build rows on their own.
     is_matched: Vec<AtomicBool>,
+    /// Whether a probe row marks only the first build row with its key, which marks the others at the
+    /// end. A key that both sides repeat would otherwise take quadratic time.
+    marks_first_match: bool,
     tested_pair_count: AtomicUsize,
     hoisted_filter: OnceLock<Option<HoistedFilter>>,
     reservation: MemoryReservation,
@@ -50,6 +53,13 @@ struct Keys {
     is_exact: bool,
 }
 
+/// The search for the rows of some [`Keys`].
+struct KeySearch {
+    search: Search,
+    /// The leading columns of the keys, if their fingerprints do not suffice.
+    compared_keys: Option<Vec<ArrayRef>>,
+}
+
 impl IndexedRows {
     /// Indexes `rows`, for which `reservation` has room.
     pub fn build(
@@ -59,8 +69,14 @@ impl IndexedRows {
     ) -> SqlResult<Self> {
         let keys = program.evaluate_keys(BUILD, &rows)?;
         let flag_count = if program.single_rows[BUILD].is_some() { rows.num_rows() } else { 0 };
+        let table = HashTable::build(&keys.fingerprints, keys.nulls.as_ref(), &reservation);
         Ok(Self {
-            table: HashTable::build(&keys.fingerprints, keys.nulls.as_ref(), &reservation),
+            marks_first_match: flag_count > 0
+                && !program.emits_pairs
+                && program.filter.is_none()
+                && table.has_chains()
+                && keys.columns.iter().all(|column| list_large_value_offsets(column).is_none()),
+            table,
             tested_pair_count: 0.into(),
             hoisted_filter: OnceLock::new(),
             is_matched: (0..flag_count).map(|_| AtomicBool::new(false)).collect(),
@@ -92,41 +108,26 @@ impl IndexedRows {
         batch: &RecordBatch,
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        let Keys { columns, fingerprints, nulls, is_exact } =
-            program.evaluate_keys(PROBE, batch)?;
-        let is_exact = is_exact && self.has_exact_fingerprints;
-        let compared_key_count = match is_exact {
-            true => 0,
-            // The fingerprint and the first integer determine the second.
-            false
-                if is_integer_pair(&columns)
-                    && program.null_equality == NullEquality::NullEqualsNothing =>
-            {
-                1
-            }
-            false => columns.len(),
-        };
-        let needs_one_match = !program.emits_pairs && program.single_rows[BUILD].is_none();
-        let stops_at_first = needs_one_match && is_exact && program.filter.is_none();
-        let mut search = self.table.start_search(fingerprints, nulls.as_ref());
+        let mut search = self.start_search(program, program.evaluate_keys(PROBE, batch)?);
+        let marks_first_match = self.marks_first_match;
+        let needs_one_match =
+            !program.emits_pairs && program.single_rows[BUILD].is_none() || marks_first_match;
+        let stops_at_first =
+            needs_one_match && search.compared_keys.is_none() && program.filter.is_none();
         let (mut is_matched, mut time_slice) = (vec![false; batch.num_rows()], TimeSlice::start());
-        while let Some(mut pairs) = self.table.find_pairs(&mut search, stops_at_first) {
-            for (build_key, probe_key) in
-                self.key_columns.iter().zip(&columns).take(compared_key_count)
-            {
-                retain_equal_keys(&mut pairs, build_key, probe_key, program.null_equality)?;
-            }
+        while let Some(mut pairs) = self.find_pairs(program, &mut search, stops_at_first)? {
             self.apply_filter(program, batch, &mut pairs)?;
+            if marks_first_match && !stops_at_first {
+                pairs.retain_pairs(|_, _, row| !std::mem::replace(&mut is_matched[row], true));
+            }
             if program.single_rows[BUILD].is_some() {
-                let flags = pairs.build_rows.iter().map(|&row| &self.is_matched[row as usize]);
-                // A store would take the cache line from the other threads.
-                flags.filter(|flag| !flag.load(Relaxed)).for_each(|flag| flag.store(true, Relaxed));
+                self.mark_rows(&pairs.build_rows);
             }
             if program.single_rows[PROBE].is_some() {
                 pairs.probe_rows.iter().for_each(|&row| is_matched[row as usize] = true);
             }
             if needs_one_match {
-                search.pending.retain_pairs(|_, _, probe_row| !is_matched[probe_row]);
+                search.search.pending.retain_pairs(|_, _, probe_row| !is_matched[probe_row]);
             } else if program.emits_pairs && pairs.get_length() > 0 {
                 let (columns, schema) = (&program.columns, &program.schema);
                 for rows in self.take_pairs(self.rows.columns(), batch, pairs, columns, schema) {
@@ -146,14 +147,60 @@ impl IndexedRows {
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
         let mut time_slice = TimeSlice::start();
+        if self.marks_first_match {
+            let first_matches = list_set_bits(&read_flags(&self.is_matched));
+            for rows in first_matches.chunks(BATCH_ROW_COUNT) {
+                let columns = self.key_columns.iter().map(|column| take_array(column, rows));
+                let keys = program.build_keys(columns.try_collect()?, rows.len())?;
+                let mut search = self.start_search(program, keys);
+                while let Some(pairs) = self.find_pairs(program, &mut search, false)? {
+                    self.mark_rows(&pairs.build_rows);
+                    time_slice.yield_if_expired().await;
+                }
+            }
+        }
         for (index, flags) in self.is_matched.chunks(BATCH_ROW_COUNT).enumerate() {
             let rows = self.rows.slice(index * BATCH_ROW_COUNT, flags.len());
-            let is_matched =
-                BooleanBuffer::collect_bool(flags.len(), |row| flags[row].load(Relaxed));
-            program.emit_single_rows(BUILD, &rows, is_matched, emitter).await?;
+            program.emit_single_rows(BUILD, &rows, read_flags(flags), emitter).await?;
             time_slice.yield_if_expired().await;
         }
         Ok(())
+    }
+
+    fn mark_rows(&self, rows: &[u32]) {
+        let flags = rows.iter().map(|&row| &self.is_matched[row as usize]);
+        // A store would take the cache line from the other threads.
+        flags.filter(|flag| !flag.load(Relaxed)).for_each(|flag| flag.store(true, Relaxed));
+    }
+
+    fn start_search(&self, program: &JoinProgram, keys: Keys) -> KeySearch {
+        let Keys { mut columns, fingerprints, nulls, is_exact } = keys;
+        // The fingerprint and the first integer determine the second.
+        if is_integer_pair(&columns) && program.null_equality == NullEquality::NullEqualsNothing {
+            columns.truncate(1);
+        }
+        KeySearch {
+            search: self.table.start_search(fingerprints, nulls.as_ref()),
+            compared_keys: (!is_exact || !self.has_exact_fingerprints).then_some(columns),
+        }
+    }
+
+    /// Like [`HashTable::find_pairs`], but returns only the pairs with equal keys.
+    fn find_pairs(
+        &self,
+        program: &JoinProgram,
+        search: &mut KeySearch,
+        stops_at_first: bool,
+    ) -> SqlResult<Option<RowPairs>> {
+        let Some(mut pairs) = self.table.find_pairs(&mut search.search, stops_at_first) else {
+            return Ok(None);
+        };
+        for (build_key, probe_key) in
+            self.key_columns.iter().zip(search.compared_keys.iter().flatten())
+        {
+            retain_equal_keys(&mut pairs, build_key, probe_key, program.null_equality)?;
+        }
+        Ok(Some(pairs))
     }
 
     fn apply_filter(
@@ -231,16 +278,17 @@ impl JoinProgram {
     }
 
     fn evaluate_keys(&self, side: usize, rows: &RecordBatch) -> SqlResult<Keys> {
-        let columns = evaluate_keys(&self.keys[side], rows)?
-            .into_iter()
-            .map(remove_negative_zeros)
-            .collect_vec();
+        let columns = evaluate_keys(&self.keys[side], rows)?.into_iter().map(remove_negative_zeros);
+        self.build_keys(columns.collect(), rows.num_rows())
+    }
+
+    fn build_keys(&self, columns: Vec<ArrayRef>, row_count: usize) -> SqlResult<Keys> {
         let matches_nulls = self.null_equality == NullEquality::NullEqualsNull;
         let nulls = columns.iter().filter(|_| !matches_nulls).fold(None, |nulls, column| {
             NullBuffer::union(nulls.as_ref(), column.logical_nulls().as_ref())
         });
         let (fingerprints, is_exact) = match &columns[..] {
-            [] => (vec![0; rows.num_rows()].into(), true),
+            [] => (vec![0; row_count].into(), true),
             _ if matches_nulls => {
                 (crate::hash_keys(&columns)?.iter().map(|&hash| hash as i64).collect(), false)
             }
@@ -287,6 +335,10 @@ impl JoinProgram {
         emitter.emit(build_batch(&self.schema, columns, indices.len())?).await;
         Ok(())
     }
+}
+
+fn read_flags(flags: &[AtomicBool]) -> BooleanBuffer {
+    BooleanBuffer::collect_bool(flags.len(), |row| flags[row].load(Relaxed))
 }
 
 fn retain_equal_keys(

@@ -147,6 +147,11 @@ impl HashTable {
         Self { heads, entries, addressing, segments: RwLock::default() }
     }
 
+    /// Returns whether several rows may have one fingerprint.
+    pub fn has_chains(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     /// Starts to look for the rows of `fingerprints` that are not in `nulls`.
     pub fn start_search(
         &self,
@@ -165,6 +170,7 @@ impl HashTable {
     }
 
     /// Returns further pairs with equal fingerprints, possibly none, or `None` if `search` has ended.
+    /// The pairs of a probe row have the same order in every search.
     /// With `stops_at_first`, a probe row is in at most one pair.
     pub fn find_pairs(&self, search: &mut Search, stops_at_first: bool) -> Option<RowPairs> {
         let Search { fingerprints, pending, step_count } = search;
@@ -268,7 +274,7 @@ impl RowPairs {
     }
 
     /// Keeps the pairs for whose index, build row and probe row `predicate` holds.
-    pub fn retain_pairs(&mut self, predicate: impl Fn(usize, usize, usize) -> bool) {
+    pub fn retain_pairs(&mut self, mut predicate: impl FnMut(usize, usize, usize) -> bool) {
         let mut count = 0;
         for index in 0..self.get_length() {
             let pair = (self.build_rows[index], self.probe_rows[index]);

@@ -11,7 +11,6 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::execution::{TryEmitter, async_try_stream};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use itertools::Itertools;
 use rumordb_kernels::{
     GroupTable, GroupThresholds, IntegerVector, PartialAggregator, ValueInterner, count_set_bits,
     filter_values, fits_64_bits, get_type_bounds, list_set_bits,
@@ -20,7 +19,7 @@ use rumordb_sql::convert_error;
 use rumordb_types::{SqlError, SqlResult};
 
 use super::{MIN_FILTERED_SIZE, RankFilter, Ranking};
-use crate::batch::{BATCH_ROW_COUNT, BatchStream, compute_batch_size, take_rows};
+use crate::batch::{BatchStream, compute_batch_size, take_rows};
 use crate::evaluate_expression;
 use crate::runtime::TimeSlice;
 use crate::sort::evaluate_sort_key;
@@ -78,17 +77,18 @@ pub fn find_candidates(
             let size = search.count_bytes();
             let are_tied = search.retest_candidates().await?;
             if !has_memory && 2 * search.count_bytes() > size {
-                search.emit_candidates(are_tied, &mut emitter).await?;
+                search.emit_candidates(are_tied, &mut emitter).await;
                 search = CandidateSearch::new(filter.clone());
             } else if are_tied {
-                search.emit_candidates(are_tied, &mut emitter).await?;
+                search.emit_candidates(are_tied, &mut emitter).await;
             }
             reservation.resize(reservation.size().min(search.count_bytes()));
             max_size = MIN_FILTERED_SIZE.max(GROWTH_FACTOR * search.candidate_size);
         }
         drop(input);
         let are_tied = search.retest_candidates().await?;
-        search.emit_candidates(are_tied, &mut emitter).await
+        search.emit_candidates(are_tied, &mut emitter).await;
+        Ok(())
     });
     candidates.boxed()
 }
@@ -157,26 +157,16 @@ impl CandidateSearch {
         Ok(row_count > self.thresholds.count_leading_rows() / 4 * 5)
     }
 
-    /// Emits and removes all candidates, and concatenates those of small batches.
+    /// Emits and removes all candidates.
     async fn emit_candidates(
         &mut self,
         are_tied: bool,
         emitter: &mut TryEmitter<Candidates, SqlError>,
-    ) -> SqlResult<()> {
-        let mut candidates = std::mem::take(&mut self.candidates).into_iter().peekable();
+    ) {
         self.candidate_size = 0;
-        while let Some(first) = candidates.next() {
-            let (mut row_count, mut size) = (first.ids.len(), first.count_bytes());
-            let others = candidates.peeking_take_while(|rows| {
-                (row_count, size) = (row_count + rows.ids.len(), size + rows.count_bytes());
-                row_count <= BATCH_ROW_COUNT && size <= rumordb_sql::MAX_UNRESERVED_SIZE
-            });
-            let others = others.map(|rows| rows.batch).collect_vec();
-            let batches = std::iter::once(&first.batch).chain(&others);
-            let batch = arrow::compute::concat_batches(first.batch.schema_ref(), batches)?;
-            emitter.emit((batch, are_tied)).await;
+        for rows in std::mem::take(&mut self.candidates) {
+            emitter.emit((rows.batch, are_tied)).await;
         }
-        Ok(())
     }
 
     fn count_bytes(&self) -> usize {

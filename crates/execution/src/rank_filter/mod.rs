@@ -153,7 +153,7 @@ impl RankFilter {
             let first = candidates.try_next().await?;
             let are_tied = matches!(first, Some((_, true)));
             let candidates = stream::iter(first.map(Ok)).chain(candidates);
-            let batches = candidates.map_ok(|(batch, _)| batch).boxed();
+            let batches = coalesce_batches(candidates.map_ok(|(batch, _)| batch).boxed());
             SqlResult::Ok(if are_tied { filter.filter_stream(batches, &context) } else { batches })
         };
         stream::once(batches).try_flatten().boxed()

@@ -61,6 +61,8 @@ struct SortKey {
 struct Candidates {
     /// The sort keys, and then the part index in the upper half of an integer and the row in the lower.
     batches: Vec<RecordBatch>,
+    /// The size of `batches`.
+    byte_count: usize,
     /// The keys of a row that `limit` rows do not follow.
     threshold: Option<RecordBatch>,
 }
@@ -160,8 +162,7 @@ impl TopRows {
             let batch_row_count = reader.choose_batch_row_count(&key_columns, VECTOR_SIZE)?;
             for rows in reader.split_into_batches(&key_columns, &rows, batch_row_count)? {
                 self.add_rows(&mut candidates, reader, part_index, rows)?;
-                let byte_count = candidates.batches.iter().map(compute_batch_size).sum::<usize>();
-                if reservation.try_resize(2 * byte_count).is_err() {
+                if reservation.try_resize(2 * candidates.byte_count).is_err() {
                     emit_candidates(&mut candidates, work, program, &mut emitter).await?;
                 }
                 time_slice.yield_if_expired().await;
@@ -204,7 +205,9 @@ impl TopRows {
         let locations = selected_rows.iter().map(|&row| (part_index as u64) << 32 | u64::from(row));
         columns.push(Arc::new(UInt64Array::from_iter_values(locations)));
         let columns = columns.into_iter().map(|values| ("", values, true));
-        candidates.batches.push(RecordBatch::try_from_iter_with_nullable(columns)?);
+        let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+        candidates.byte_count += compute_batch_size(&batch);
+        candidates.batches.push(batch);
         self.truncate_candidates(candidates, 2 * self.limit)
     }
 
@@ -224,8 +227,10 @@ impl TopRows {
         });
         let (sorted_rows, _) = sort_rows(&rows, &ordering.collect_vec())?;
         let indices = sorted_rows.flatten().take(self.limit).collect_vec();
+        let first_rows = take_rows(&rows, &indices)?;
         *candidates = Candidates {
-            batches: vec![take_rows(&rows, &indices)?],
+            byte_count: compute_batch_size(&first_rows),
+            batches: vec![first_rows],
             threshold: Some(take_rows(&rows, &indices[self.limit - 1..])?),
         };
         Ok(())
@@ -303,6 +308,7 @@ async fn emit_candidates(
     emitter: &mut BatchEmitter,
 ) -> SqlResult<()> {
     let mut locations = Vec::<u64>::new();
+    candidates.byte_count = 0;
     for batch in std::mem::take(&mut candidates.batches) {
         locations
             .extend(batch.column(batch.num_columns() - 1).as_primitive::<UInt64Type>().values());

@@ -1,8 +1,9 @@
 //! The frame of each row of a window, and the aggregates of frames.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use arrow::array::{Decimal128Array, RecordBatch};
+use arrow::array::{Array, Decimal128Array, Float64Array, RecordBatch};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_plan::WindowExpr;
@@ -11,17 +12,20 @@ use rumordb_kernels::{AggregateFunction, IntegerVector, pack_bits, zip_values};
 use rumordb_types::SqlResult;
 
 use super::list_key_runs;
+use super::range_bounds::RangeBound;
 
-/// For each row, the index of the first row of its frame and the index after the last.
+/// Frames whose floats are added anew may have this many rows on average, so that a call is short.
+const MAX_ADDED_ROW_COUNT: usize = 256;
+
+/// For each row, the index of the first row of its frame and the index after the last. Neither
+/// decreases from row to row.
 pub struct Frames {
     pub starts: Vec<u32>,
     pub ends: Vec<u32>,
-    /// Whether each frame starts with its partition.
-    is_cumulative: bool,
 }
 
 impl Frames {
-    /// Returns `None` for a `RANGE` or `GROUPS` frame with an offset.
+    /// Returns `None` for a `GROUPS` frame with an offset, and for a `RANGE` offset that is no fixed integer.
     pub fn compute_frames(
         function: &dyn WindowExpr,
         rows: &RecordBatch,
@@ -42,6 +46,13 @@ impl Frames {
                 (CurrentRow, true) => 0,
                 (&Preceding(ScalarValue::UInt64(Some(offset))), true) => -limit_offset(offset),
                 (&Following(ScalarValue::UInt64(Some(offset))), true) => limit_offset(offset),
+                (Preceding(offset) | Following(offset), _)
+                    if frame.units == WindowFrameUnits::Range =>
+                {
+                    let range =
+                        RangeBound { offset, is_preceding: matches!(bound, Preceding(_)), is_end };
+                    return range.list_bounds(function, rows, partitions);
+                }
                 _ => return Ok(None),
             };
             Ok(Some(map_rows(partitions, |partition, row| {
@@ -51,11 +62,7 @@ impl Frames {
         };
         let bounds =
             list_bounds(&frame.start_bound, false)?.zip(list_bounds(&frame.end_bound, true)?);
-        Ok(bounds.map(|(starts, ends)| Self {
-            ends: zip_values(&starts, &ends, u32::max),
-            starts,
-            is_cumulative: frame.start_bound.is_unbounded(),
-        }))
+        Ok(bounds.map(|(starts, ends)| Self { ends: zip_values(&starts, &ends, u32::max), starts }))
     }
 
     /// Returns `function` of the `values` in each frame, unless that needs a general accumulator.
@@ -83,8 +90,8 @@ impl Frames {
             AggregateFunction::Sum if max_sum <= i128::MAX as u128 => {
                 self.sum_values(list_values().map(Option::unwrap_or_default))
             }
-            AggregateFunction::Min if self.is_cumulative => self.fold_values(values, i128::min),
-            AggregateFunction::Max if self.is_cumulative => self.fold_values(values, i128::max),
+            AggregateFunction::Min => self.find_extremes(values, |value, other| value <= other),
+            AggregateFunction::Max => self.find_extremes(values, |value, other| value >= other),
             _ => return Ok(None),
         };
         IntegerVector::from_array(&Decimal128Array::new(results.into(), nulls)).map(Some)
@@ -105,19 +112,47 @@ impl Frames {
         })
     }
 
-    /// Folds the `values` of cumulative frames, each of which continues the previous one.
-    fn fold_values(&self, values: &IntegerVector, combine: fn(i128, i128) -> i128) -> Vec<i128> {
-        let (mut folded_rows, mut result) = (0..0, None);
-        let fold_frame = |(&start, &end): (&u32, &u32)| {
-            if start != folded_rows.start {
-                (folded_rows, result) = (start..start, None);
+    /// Returns the value of each frame that `is_better` than its others.
+    fn find_extremes(
+        &self,
+        values: &IntegerVector,
+        is_better: impl Fn(i128, i128) -> bool,
+    ) -> Vec<i128> {
+        // The rows that no later row up to `next_row` is better than, with their values.
+        let (mut candidates, mut next_row) = (VecDeque::<(u32, i128)>::new(), 0);
+        let find_extreme = |(&start, &end): (&u32, &u32)| {
+            for row in std::mem::replace(&mut next_row, end)..end {
+                let Some(value) = values.get_value(row as usize) else { continue };
+                while candidates.back().is_some_and(|&(_, other)| is_better(value, other)) {
+                    candidates.pop_back();
+                }
+                candidates.push_back((row, value));
             }
-            let new_rows = std::mem::replace(&mut folded_rows.end, end)..end;
-            let new_values = new_rows.filter_map(|row| values.get_value(row as usize));
-            result = new_values.chain(result).reduce(combine);
-            result.unwrap_or(0)
+            while candidates.front().is_some_and(|&(row, _)| row < start) {
+                candidates.pop_front();
+            }
+            candidates.front().map_or(0, |&(_, value)| value)
         };
-        self.starts.iter().zip(&self.ends).map(fold_frame).collect()
+        self.starts.iter().zip(&self.ends).map(find_extreme).collect()
+    }
+
+    /// Adds the `values` of each frame in the order of its rows. Returns `None` if a sum is not finite,
+    /// which may be an overflow, or if the frames are long and do not continue each other.
+    pub fn sum_floats(&self, values: &Float64Array) -> Option<Float64Array> {
+        let (mut added_rows, mut sum) = (0..0, None);
+        let mut remaining_count = MAX_ADDED_ROW_COUNT * values.len();
+        let add_frame = |(&start, &end): (&u32, &u32)| {
+            if start != added_rows.start {
+                (added_rows, sum) = (start..start, None);
+            }
+            let new_rows = std::mem::replace(&mut added_rows.end, end) as usize..end as usize;
+            remaining_count = remaining_count.checked_sub(new_rows.len())?;
+            let new_values =
+                new_rows.filter(|&row| values.is_valid(row)).map(|row| values.value(row));
+            sum = sum.into_iter().chain(new_values).reduce(|sum: f64, value| sum + value);
+            sum.is_none_or(f64::is_finite).then_some(sum)
+        };
+        self.starts.iter().zip(&self.ends).map(add_frame).collect()
     }
 }
 

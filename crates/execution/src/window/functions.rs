@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{concat, filter_record_batch, is_null, take};
+use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
@@ -96,6 +97,7 @@ impl Evaluation<'_> {
                 name @ ("rank" | "dense_rank") => {
                     self.compute_ranks(name == "dense_rank").map(Some)
                 }
+                "ntile" => Ok(self.compute_tiles(call)),
                 name @ ("lag" | "lead") => self.shift_values(call, name == "lag"),
                 name @ ("first_value" | "last_value") => {
                     self.select_values(call, name == "first_value")
@@ -118,6 +120,20 @@ impl Evaluation<'_> {
             if is_dense { dense_rank } else { rank as u64 }
         });
         Ok(Arc::new(UInt64Array::from(ranks)))
+    }
+
+    fn compute_tiles(&self, call: &WindowUDFExpr) -> Option<ArrayRef> {
+        let literal = call.args().first()?.downcast_ref::<Literal>()?;
+        let &ScalarValue::Int64(Some(tile_count @ 1..)) = literal.value() else { return None };
+        let mut tiles = Vec::with_capacity(self.rows.num_rows());
+        for partition in self.partitions {
+            let tile_count = (tile_count as usize).min(partition.len());
+            let (size, larger_count) = (partition.len() / tile_count, partition.len() % tile_count);
+            for tile in 1..=tile_count {
+                tiles.resize(tiles.len() + size + usize::from(tile <= larger_count), tile as u64);
+            }
+        }
+        Some(Arc::new(UInt64Array::from(tiles)))
     }
 
     fn shift_values(&self, call: &WindowUDFExpr, is_lag: bool) -> SqlResult<Option<ArrayRef>> {
@@ -172,6 +188,15 @@ impl Evaluation<'_> {
             };
             let results = frames.aggregate_values(function, &values)?;
             return results.map(|results| results.to_array(result_field.data_type())).transpose();
+        } else if call.fun().name() == "recomputed_sum"
+            && !call.is_distinct()
+            && *result_field.data_type() == DataType::Float64
+            && let [argument] = &call.expressions()[..]
+            && let Some(frames) = self.compute_frames()?
+        {
+            let values = evaluate_expression(argument, self.rows).map_err(convert_error)?;
+            let sums = values.as_primitive_opt().and_then(|values| frames.sum_floats(values));
+            return Ok(sums.map(|sums| Arc::new(sums) as _));
         }
         Ok(None)
     }

@@ -6,6 +6,7 @@
 
 mod frames;
 mod functions;
+mod range_bounds;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -92,7 +93,9 @@ impl WindowProgram {
         input: &OperatorInput,
         emitter: &mut BatchEmitter,
     ) -> SqlResult<()> {
-        let consumer = MemoryConsumer::new("window partition").with_can_spill(true);
+        // DataFusion's other operator holds all rows too, so handing them over early frees nothing.
+        let can_stream = self.plan.is::<BoundedWindowAggExec>();
+        let consumer = MemoryConsumer::new("window partition").with_can_spill(can_stream);
         let reservation = consumer.register(input.context.memory_pool());
         let create_buffer = || BatchBuffer::new(reservation.new_empty());
         let row_size = FRAME_BYTES_PER_ROW

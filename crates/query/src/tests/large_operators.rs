@@ -93,6 +93,14 @@ async fn windows_equal_the_reference() {
          min(quantity) OVER (t ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING), \
          last_value(k) OVER (t ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING)",
         "lag(tag) OVER t, sum(quantity) FILTER (WHERE k > 9) OVER t",
+        "lead(tag, 2) OVER t, max(amount) OVER (t ROWS BETWEEN 5 PRECEDING AND 1 PRECEDING), \
+         min(quantity) OVER (t ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING), sum(amount::float8) OVER t, \
+         sum(quantity::float8 / 3) OVER (t ROWS 2 PRECEDING), ntile(1000) OVER t",
+        "count(*) OVER (w ORDER BY quantity RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING), \
+         max(id) OVER (w ORDER BY quantity DESC RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING), \
+         sum(id) OVER (w ORDER BY quantity NULLS FIRST RANGE BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING), \
+         min(id) OVER (w ORDER BY amount DESC RANGE 1.25 PRECEDING), \
+         count(*) OVER (w ORDER BY DATE '2026-01-01' + quantity RANGE INTERVAL '1 day 25 hours' PRECEDING)",
     ];
     let queries = iproduct!(calls, ["k", "id < 100"]).map(|(calls, keys)| {
         format!(
@@ -181,9 +189,9 @@ async fn first_rows_of_a_join_equal_the_reference() {
     // The first rows of `sales` suffice, except for the last three joins.
     let joins = [
         ("JOIN items i ON i.id = s.k", true),
-        ("LEFT JOIN items i ON i.id = s.k AND i.quantity > 2", true),
+        ("LEFT JOIN items i ON i.id = s.k WHERE i.id IS NULL OR i.amount > 5", true),
         ("JOIN lines i ON i.k = s.k WHERE s.tag > 'tag-2'", true),
-        ("JOIN items i ON i.id = s.k AND i.id + s.id < 9000 AND i.id + s.id > 8000", false),
+        ("JOIN items i ON i.id = s.k AND (i.id + s.id) % 1000 = 7", false),
         ("RIGHT JOIN items i ON i.id = s.k", false),
         ("FULL JOIN items i ON i.id = s.k", false),
     ];
@@ -196,7 +204,8 @@ async fn first_rows_of_a_join_equal_the_reference() {
         let actual = fixture.run_query(&sql, QuerySettings::default()).await.expect(&sql);
         assert_eq!(actual, fixture.run_reference(&sql).await.unwrap(), "{sql}");
         let plan = fixture.explain_query(&sql, QuerySettings::default()).await;
-        assert_eq!(plan.contains("sales"), !uses_candidates, "{sql}\n{plan}");
+        let last_stages = plan.rsplit("\nStage 0").next().unwrap();
+        assert_eq!(last_stages.contains("sales"), !uses_candidates, "{sql}\n{plan}");
     }
     fixture.shutdown().await;
 }
@@ -210,4 +219,15 @@ async fn extremes_of_texts_equal_the_reference() {
         )
     });
     compare_queries(Thresholds::new(1 << 30), 1 << 30, 40, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn existence_tests_with_repeated_keys_equal_the_reference() {
+    // `returns` is the smaller input, and so the build side.
+    let conditions = ["s.k = r.k", "s.k = r.k AND s.tag = r.tag", "s.k IS NOT DISTINCT FROM r.k"];
+    let tests = ["EXISTS", "NOT EXISTS", "r.id = 3 OR EXISTS"];
+    let queries = iproduct!(tests, conditions).map(|(test, condition)| {
+        format!("SELECT id FROM returns r WHERE {test} (SELECT 1 FROM sales s WHERE {condition})")
+    });
+    compare_queries(Thresholds::new(1 << 30), 1 << 30, 30, queries).await;
 }
