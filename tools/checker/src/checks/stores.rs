@@ -13,7 +13,9 @@ use crate::history::{
     Outcome, Sale, Snapshot, SnapshotContents, SnapshotSource, StoreFault, StoreFaultKind,
     StoreHistory,
 };
-use crate::stores::schema::{PRICE_COUNT, TILLS_PER_STORE, get_store};
+use crate::stores::schema::{
+    PRICE_COUNT, TILLS_PER_STORE, compute_line_totals, get_counter, get_store,
+};
 
 /// The times of the history and those of `complete_until` are rounded separately.
 const ROUNDING_MILLISECONDS: u64 = 2;
@@ -34,7 +36,9 @@ pub(super) fn check_stores(history: &StoreHistory, report: &mut Report) {
     }
     let sales: HashMap<_, _> = history.sales.iter().map(|sale| (sale.id, sale)).collect();
     for (snapshot, contents) in list_contents(history) {
-        if let Some(problem) = find_invalid_rows(&sales, snapshot, contents) {
+        if let Some(problem) = find_invalid_rows(&sales, snapshot, contents)
+            .or_else(|| find_wrong_edits(&sales, contents))
+        {
             add_violation(report, snapshot, problem);
         }
     }
@@ -94,6 +98,23 @@ fn find_invalid_rows(
         Some(format!("sale {id} is of another store, or was not committed"))
     } else {
         (!matches!(prices[..], [(_, PRICE_COUNT)])).then(|| format!("the prices are {prices:?}"))
+    }
+}
+
+/// Finds a counter or an order that is not the result of applying each visible sale once.
+fn find_wrong_edits(sales: &HashMap<u32, &Sale>, contents: &SnapshotContents) -> Option<String> {
+    let ids = &contents.payments.baskets;
+    let totals = ids.iter().map(|id| (get_counter(id), compute_line_totals(id).1));
+    let counters = totals.into_grouping_map().sum().into_iter().sorted().collect_vec();
+    let is_edited =
+        |id: u32, age| ids.contains(id + age) && sales[&(id + age)].predecessor_count >= age;
+    let orders = ids.iter().filter(|&id| !is_edited(id, 2));
+    let orders = orders.map(|id| (id.into(), is_edited(id, 1).into())).collect_vec();
+    if contents.counters != counters {
+        Some(format!("the counters are {:?}, expected {counters:?}", contents.counters))
+    } else {
+        (contents.orders != orders)
+            .then(|| format!("the orders are {:?}, expected {orders:?}", contents.orders))
     }
 }
 

@@ -20,10 +20,12 @@ pub(crate) struct StoreHistory {
     pub exits: Vec<(u64, u32, String)>,
 }
 
-/// One transaction of a till. Its store, its till and its rows are functions of `id`.
+/// One transaction of a till. Its store, its till and its inserted rows are functions of `id`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sale {
     pub id: u32,
+    /// The earlier sales of its connection, which were all acknowledged.
+    pub predecessor_count: u32,
     pub start_time: u64,
     pub end_time: u64,
     pub outcome: Outcome,
@@ -53,6 +55,10 @@ pub(crate) struct SnapshotContents {
     pub lines: Answer,
     /// The same for the payments.
     pub payments: Answer,
+    /// The id and the state of each order, ascending.
+    pub orders: Vec<(u64, u64)>,
+    /// The key and the total of each counter that is not 0, ascending.
+    pub counters: Vec<((u64, u64), u64)>,
     /// Each distinct price, with its row count.
     pub prices: Vec<(u64, u64)>,
     /// The `complete_until` of each store that has one. Only a node has them.

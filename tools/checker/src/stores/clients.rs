@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -27,9 +28,12 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(12);
 /// Commits sales through `till`, which counts the tills of all stores. It never resends one.
 pub async fn run_till(load: &Load<'_>, store: &Node, till: u32, stop: &CancellationToken) {
     let (mut id, mut connection) = (schema::get_first_sale_id(till), None);
+    let mut predecessor_count = 0;
     while wait_unless_stopped(MAX_SALE_DELAY.mul_f64(rand::random()), stop).await {
+        predecessor_count = if connection.is_some() { predecessor_count + 1 } else { 0 };
         let Some(open) = reopen_connection(load, store, connection.take()).await else { continue };
-        let (start_time, sql) = (load.recorder.get_time(), schema::format_sale(id));
+        let (start_time, sql) =
+            (load.recorder.get_time(), schema::format_sale(id, predecessor_count));
         let outcome = match timeout(load.limits.response_time, open.execute_batch(&sql)).await {
             Ok(Ok(())) => {
                 connection = Some(open);
@@ -38,7 +42,8 @@ pub async fn run_till(load: &Load<'_>, store: &Node, till: u32, stop: &Cancellat
             Ok(Err(error)) => convert_error(error),
             Err(_) => Outcome::TimedOut,
         };
-        let sale = Sale { id, start_time, end_time: load.recorder.get_time(), outcome };
+        let sale =
+            Sale { id, predecessor_count, start_time, end_time: load.recorder.get_time(), outcome };
         load.recorder.lock_history().stores.sales.push(sale);
         id += 1;
     }
@@ -124,10 +129,19 @@ async fn read_contents(
     let lines = connection.query_rows(&format_totals_query(schema_name, "till_lines")).await?;
     let payments =
         connection.query_rows(&format_totals_query(schema_name, "till_payments")).await?;
+    let sql = format!("SELECT id, state FROM {schema_name}.till_orders");
+    let orders = connection.query_rows(&sql).await?;
+    let sql = format!(
+        "SELECT store_id, counter_id, total FROM {schema_name}.till_counters WHERE total <> 0"
+    );
+    let counters = connection.query_rows(&sql).await?;
+    let parse_counter = |row| parse_pair(row).zip(parse_cell(row, 2));
     let sql = format!("SELECT price, count(*) FROM {schema_name}.till_prices GROUP BY price");
     let mut contents = SnapshotContents {
         lines: compress_totals(lines, schema::compute_line_totals),
         payments: compress_totals(payments, schema::compute_payment_totals),
+        orders: orders.iter().filter_map(parse_pair).sorted().collect(),
+        counters: counters.iter().filter_map(parse_counter).sorted().collect(),
         prices: connection.query_rows(&sql).await?.iter().filter_map(parse_pair).collect(),
         ..SnapshotContents::default()
     };

@@ -38,7 +38,7 @@ impl<'a> StoreNodes<'a> {
         let mut nodes = Self { load, stores: Vec::new() };
         if options.store_node_count > 0 {
             let connection = open_connection(&load.nodes.get_node(0)).await?;
-            connection.execute_batch(&schema::format_setup()).await?;
+            connection.execute_batch(&schema::format_setup(options.store_node_count)).await?;
             connection.execute_batch("CALL rumordb.wait_until_visible()").await?;
         }
         for index in 0..options.store_node_count {

@@ -1,9 +1,11 @@
 //! Planted violations at store nodes.
 
+use itertools::Itertools;
+
 use super::builders::*;
 use crate::checks::Promise::*;
 use crate::history::*;
-use crate::stores::schema::PRICE_COUNT;
+use crate::stores::schema::{PRICE_COUNT, compute_line_totals, get_counter};
 
 const NODE: SnapshotSource = SnapshotSource::Node(0);
 
@@ -11,6 +13,7 @@ const NODE: SnapshotSource = SnapshotSource::Node(0);
 fn add_sales(history: &mut History, sale_count: u32) {
     history.stores.sales.extend((1..=sale_count).map(|id| Sale {
         id,
+        predecessor_count: 0,
         start_time: 10 * u64::from(id),
         end_time: 10 * u64::from(id) + 5,
         outcome: Outcome::Acknowledged { row_count: 1, commit: None, cut: None },
@@ -24,9 +27,12 @@ fn add_snapshot<'a>(
     ids: &[u32],
 ) -> &'a mut SnapshotContents {
     let answer = Answer { baskets: ids.iter().collect(), rows: Vec::new() };
+    let totals = ids.iter().map(|&id| (get_counter(id), compute_line_totals(id).1));
     let contents = Ok(SnapshotContents {
         lines: answer.clone(),
         payments: answer,
+        orders: ids.iter().map(|&id| (id.into(), 0)).collect(),
+        counters: totals.into_grouping_map().sum().into_iter().sorted().collect(),
         prices: vec![(0, PRICE_COUNT)],
         ..SnapshotContents::default()
     });
@@ -65,6 +71,26 @@ fn finds_repeated_partial_and_uncommitted_sales() {
         assert_planted(&[StoreDelivery], |history, is_bad| {
             add_sales(history, 1);
             let contents = add_snapshot(history, NODE, false, &[1]);
+            if is_bad {
+                plant_fault(contents);
+            }
+        });
+    }
+}
+
+#[test]
+fn finds_repeated_increment_lost_update_and_lost_deletion() {
+    let faults: [fn(&mut SnapshotContents); 3] = [
+        |contents| contents.counters[0].1 *= 2,
+        |contents| contents.orders[0].1 = 0,
+        |contents| contents.orders.insert(0, (1, 1)),
+    ];
+    for plant_fault in faults {
+        assert_planted(&[StoreDelivery], |history, is_bad| {
+            add_sales(history, 3);
+            history.stores.sales.iter_mut().for_each(|sale| sale.predecessor_count = sale.id - 1);
+            let contents = add_snapshot(history, NODE, false, &[1, 2, 3]);
+            contents.orders = vec![(2, 1), (3, 0)];
             if is_bad {
                 plant_fault(contents);
             }
