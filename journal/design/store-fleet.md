@@ -25,11 +25,16 @@ the stores' network returns. Such a query takes about 10 ms of CPU time, however
 | all groups at once, optimization level 1 | 102 | 5.8 s | 22 / 35 s | 15 / 31 s |
 | the smaller groups two at a time, optimization level 1 | 68 | 0.84 s | 0.41 / 2.0 s | 1.8 / 8.9 s |
 
-The second run never recovered: responses came so late that the stores stayed in many groups. A group that has waited now takes the cut of the last round, not that of its own, so it joins the
+The second run had not recovered after 40 s, but it also had the highest load. A group that has waited now takes the cut of the last round, not that of its own, so it joins the
 largest group with its next request. A buffer of past changes at the gateway would make a short absence free, but not one of 72 hours, and was not built.
 
 DDL makes all stores reload at once, so pages take turns too. They have permits of their own, because one page can need a long scan. No permit is held while a store receives a response.
 That limit was not measured alone.
+
+## The comparison with direct writes is open
+
+One pair of runs of the last build, after two rounds of warm-up, met load averages of 108 and 137. Direct writes reached 38,000 rows/s, with a p99 of 5.4 s. The stores reached 60,000, with 43 s; the cluster
+got 3.7 cores there, and had used 5.9 for that work before. All answers were exact, and the median query used 0.05 CPU seconds in both. Neither latency says whether stores raise the p99 by more than a fifth.
 
 ## The cost of a store
 
