@@ -20,7 +20,7 @@ the restore. The lost sales must be the last ones before it, and no more than th
 
 ## Planted faults
 
-A wrapper of the binary changed the outbox of one store between a kill and the restart (3 nodes, 40 s, seed 38002). The unit tests plant 13 further histories.
+A wrapper of the binary changed the outbox of one store between a kill and the restart (3 nodes, 40 s, seed 38002). The unit tests plant 16 further histories.
 
 | planted | findings |
 | --- | --- |
@@ -40,11 +40,29 @@ but only a few of their reads lacked a write of their own client. Seed 38101 sho
 
 ## Runs
 
-Each has 6 nodes, 6,000 rows/s and 4 stores, on 32 cores that other work kept saturated.
+Each has 6 nodes and 4 or 5 stores, on 32 cores that other work kept saturated. The first has 6,000 rows/s. The others have 3,000, and their sales also increment, update and delete.
 
 | seed | load | acknowledged sales | faults of stores | result |
 | --- | --: | --: | --: | --- |
 | 38001 | 170 s | 22,224 | 108 | all promises held |
+| 38003 | | 13,334 | 73 | false conflicts on the receipts, in a first version of the stores' edits. A lookup failed after 13.6 s behind a saturated link, which is open |
+| 38004 | | | | the workload's own fault, described below |
+| 38005 | 158 s | 12,376 | | all promises held |
+| 38006 | 255 s | 28,663 | | rejected sales, described below. A read without a token began 5.009 s after a saturated link had recovered, and failed, which is open |
+| 38007 | 155 s | 14,889 | | the promises of the stores held. Behind a saturated link, the `DROP TABLE` of a connection with an empty token failed for a deferred commit, which is open |
 
 The first workload widened an added column from `int` to `bigint`. That copies the table, and succeeded only in seed 38004, in a pause of the writes. The column was then renamed
 and dropped, so an offline store's sales were rejected, as the manual says. The workload now changes a `varchar` to `text`, which was the intention.
+
+## A gateway that lacks DDL
+
+In seed 38006 a store loaded an added column from its gateway during a network partition, and then lost that gateway. Several hundred of its sales were rejected with `42703`. A directed test showed the same
+at a cut-off gateway that lacks the column. The sales were kept, but a network partition must refuse no write.
+
+| option | result |
+| --- | --- |
+| The store sends the cut of its local copy with each connection | Not built. That cut can have unreplicated commits of a lost side, so a store that only inserts could not forward at the other. Definitions can also be newer than that cut. |
+| Every rejection waits for a confirmed frontier | Not built. One node that is down would then block each store that has lost a privilege. |
+| **Only a rejection for an unknown column waits for it** | Chosen. A dropped column is known, so outside a partition this case needs a copied or replaced table. |
+
+A missed `GRANT` or `ALTER PUBLICATION` still causes a rejection. It needs the position in the catalog that the store has seen, which the protocol lacks.

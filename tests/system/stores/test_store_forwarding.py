@@ -248,6 +248,52 @@ def test_failover_to_an_isolated_gateway_leaves_no_gap(start_cluster, add_store,
     wait_for_rows(office, "SELECT count(*) FROM sales", [(4,)])
 
 
+@pytest.mark.parametrize(
+    "granted_tables",
+    [
+        "sales",
+        pytest.param(
+            "payments",
+            marks=pytest.mark.xfail(
+                strict=True, reason="a gateway cannot tell a missed GRANT from a REVOKE"
+            ),
+        ),
+    ],
+)
+def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, granted_tables):
+    cluster, store, _, till = start_shop(
+        start_cluster, add_store, node_count=3, tables=granted_tables
+    )
+    store.set_links(1)
+    office = connect_with_token(cluster, 0)
+    wait_until_complete(office)
+    cluster.partition_nodes(0)
+    wait_until(lambda: count_nodes(cluster, 0, "down") == 2, TIMEOUT_SECONDS)
+    connect_with_token(cluster, 1).execute(
+        "ALTER TABLE sales ADD COLUMN tip int; GRANT INSERT ON sales TO store_17"
+    )
+    wait_for_rows(till, "SELECT count(tip) FROM local.sales", [(0,)])
+    # A restarted store leaves the check of its privileges to the gateway until it has a receipt.
+    store.kill()
+    store.set_links()
+    till = store.start()
+    till.execute("INSERT INTO sales (sale_id, store_id, item_id, tip) VALUES (1, 17, 1, 5)")
+    # All links lead to n0, so that no other gateway's error replaces its error in system.outbox.
+    for link in store.links:
+        link.target_address = store.links[0].target_address
+    store.set_links(0, 1, 2)
+
+    def has_gateway_answered():
+        error = fetch_value(till, "SELECT error FROM system.outbox") or ""
+        return "unknown column" in error or count_problems(office) != (0, 0)
+
+    wait_until(has_gateway_answered, TIMEOUT_SECONDS)
+    assert count_problems(office) == (0, 0)
+    cluster.heal_partition()
+    wait_for_rows(office, "SELECT sale_id, tip FROM sales", [(1, 5)])
+    assert count_problems(office) == (0, 0)
+
+
 def sell_until_stopped(store, till_index, stop):
     """Commit baskets of two sales and a payment, and return the acknowledged and all attempted ids."""
     acknowledged, till = [], None

@@ -25,7 +25,7 @@ use super::commit_groups::{CommitGroup, group_entries};
 use super::publication::Publication;
 use super::receipts::BootProgress;
 use super::validation::{Rejection, TableWrites, ValidWrites, Validator};
-use super::{get_store_table, resolve_replicated_cut};
+use super::{check_catalog_is_complete, get_store_table, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
@@ -282,6 +282,12 @@ impl Forwarder {
         };
         let ValidWrites { tables, mut rejections } =
             validator.validate_entries(&mut self.session, &group.entries).await?;
+        // The store may have the column from a gateway that had DDL which this one lacks.
+        if rejections.iter().any(|rejection| {
+            rejection.error.state == SqlState::UNDEFINED_COLUMN && !rejection.is_applied
+        }) {
+            check_catalog_is_complete(&self.session.node, &publication.catalog).await?;
+        }
         rejections.extend(group.rejections);
         for (index, TableWrites { batches, mut operations }) in tables {
             let (table, node) = (&publication.sources[index], &self.session.node);

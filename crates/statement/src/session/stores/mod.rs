@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
+use rumordb_catalog::{Catalog, CatalogTable, DatabasePrivilege, Permission};
 use rumordb_replication::service::{convert_join_error, get_node_name};
 use rumordb_replication::{ConfirmationRequest, ReadCut};
 use rumordb_store::message::{Request, Response, build_message_error};
@@ -231,14 +231,18 @@ async fn resolve_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cu
     let mut cut = match text.map(|text| decode_cut(node, text)).transpose() {
         Ok(cut) => cut.unwrap_or_default(),
         Err(error) if error.state == SqlState::DATA_UNAVAILABLE => return Err(error),
-        Err(_) => collect_all_commits(node).await?,
+        Err(_) => {
+            let reason =
+                "the file outbox/released_cut of the store is damaged or of another cluster";
+            collect_all_commits(node, reason).await?
+        }
     };
     node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
     Ok(cut)
 }
 
-/// Returns a cut with every commit that any node has acknowledged before the call.
-async fn collect_all_commits(node: &Node) -> SqlResult<Cut> {
+/// Returns a cut with every commit that any node has acknowledged before the call. An error has `reason`.
+async fn collect_all_commits(node: &Node, reason: &str) -> SqlResult<Cut> {
     // The failure of a forced request is not announced as a blocked purge.
     let request = ConfirmationRequest {
         hiding_commits: Default::default(),
@@ -251,10 +255,18 @@ async fn collect_all_commits(node: &Node) -> SqlResult<Cut> {
     }
     let layout = node.replication.get_network().get_layout();
     let names = confirmation.blocking_nodes.iter().map(|&id| get_node_name(&layout, id)).join(", ");
-    let message = format!(
-        "cannot read the commits of {names}, which are needed because the file \
-         outbox/released_cut of the store is damaged or of another cluster"
-    );
+    let message = format!("cannot read the commits of {names}, which are needed because {reason}");
+    Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
+}
+
+/// Fails unless `catalog` has all DDL that any node has acknowledged, and so all that a store can know.
+async fn check_catalog_is_complete(node: &Node, catalog: &Arc<Catalog>) -> SqlResult<()> {
+    let cut = collect_all_commits(node, "a transaction of the store has an unknown column").await?;
+    node.replication.wait_until_visible(&cut, CONFIRMATION_TIMEOUT).await?;
+    if Arc::ptr_eq(catalog, &node.replication.get_storage().get_catalog()) {
+        return Ok(());
+    }
+    let message = "the definitions have changed since the batch of the store was checked";
     Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
 }
 
