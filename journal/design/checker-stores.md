@@ -50,6 +50,7 @@ Each has 6 nodes and 4 or 5 stores, on 32 cores that other work kept saturated. 
 | 38005 | 158 s | 12,376 | | all promises held |
 | 38006 | 255 s | 28,663 | | rejected sales, described below. A read without a token began 5.009 s after a saturated link had recovered, and failed, which is open |
 | 38007 | 155 s | 14,889 | | the promises of the stores held. Behind a saturated link, the `DROP TABLE` of a connection with an empty token failed for a deferred commit, which is open |
+| 38008 | 176 s | 18,806 | | with a `VACUUM` every 10 s, the promises of the stores held. Two queries failed only after 12 and 17 s behind a saturated link |
 
 The first workload widened an added column from `int` to `bigint`. That copies the table, and succeeded only in seed 38004, in a pause of the writes. The column was then renamed
 and dropped, so an offline store's sales were rejected, as the manual says. The workload now changes a `varchar` to `text`, which was the intention.
