@@ -1,10 +1,19 @@
 """Statements whose writes do not fit in one commit."""
 
+import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, pause_node, wait_until
+from support.cluster import (
+    ROLE_PASSWORD,
+    fetch_rows,
+    fetch_value,
+    pause_node,
+    run_admin,
+    wait_until,
+)
 from support.connections import capture_error, connect_with_notices, connect_with_token
 from support.node_states import wait_for_down_nodes, wait_for_equal_digests
 
@@ -259,3 +268,100 @@ def test_dbt_builds_a_large_table_model_and_a_merge_model_twice(cluster, dbt_pro
     expected_counts = [ROW_COUNT // 10 + 1, *[ROW_COUNT // 10] * 9, 1]
     assert fetch_rows(connection, "TABLE totals ORDER BY 1") == list(enumerate(expected_counts))
     assert list_conflicts(connection) == []
+
+
+def test_copy_keeps_the_indexes_privileges_views_and_retention_policy(cluster):
+    connection = cluster.connect()
+    connection.execute(
+        "CREATE TABLE events (id int PRIMARY KEY, day date NOT NULL, note text); "
+        "INSERT INTO events SELECT id, current_date - 100 * (quantity = 0)::int, note FROM sales"
+    )
+    connection.execute(
+        "ALTER TABLE events SET (retention_column = day, retention_period = '30 days'); "
+        "CREATE INDEX ON events (note); CREATE VIEW notes AS SELECT id, note FROM events; "
+        f"CREATE ROLE analyst LOGIN PASSWORD '{ROLE_PASSWORD}'; GRANT SELECT ON events TO analyst"
+    )
+    live_count = ROW_COUNT * 9 // 10
+    wait_until(lambda: summarize_ids(connection, "events")[0] == live_count, 90)
+    assert connection.execute("UPDATE events SET note = note || id").rowcount == live_count
+    connection.execute("CALL rumordb.wait_until_visible()")
+    note = fetch_value(connection, "SELECT note || id FROM sales WHERE id = 7")
+    assert fetch_rows(connection, "SELECT id FROM notes WHERE note = %s", [note]) == [(7,)]
+    assert summarize_ids(cluster.connect(1, role="analyst"), "events")[0] == live_count
+    query = "SELECT reloptions IS NOT NULL, count(*) FROM pg_class, pg_indexes "
+    query += "WHERE relname = 'events' AND tablename = relname GROUP BY 1"
+    assert fetch_rows(connection, query) == [(True, 2)]
+    assert list_conflicts(connection) == []
+
+
+@pytest.mark.parametrize(
+    "definition",
+    ["TEMPORARY TABLE copied AS TABLE sales", "TABLE copied AS TABLE sales DISTRIBUTED REPLICATED"],
+)
+def test_temporary_or_replicated_table_can_be_large(cluster, definition):
+    connection = cluster.connect()
+    connection.execute(f"CREATE {definition}")
+    assert connection.execute("UPDATE copied SET note = note || '!'").rowcount == ROW_COUNT
+    assert summarize_ids(connection, "copied") == (ROW_COUNT, ID_SUM)
+
+
+def test_timeout_leaves_no_row(cluster):
+    connection = cluster.connect()
+    connection.execute("SET statement_timeout = '1s'")
+    statement = f"CREATE TABLE copied AS SELECT {SLOW_NOTE} FROM sales, generate_series(1, 100)"
+    assert capture_error(connection, statement).sqlstate == "57014"
+    connection.execute("RESET statement_timeout")
+    wait_for_stored_rows(connection, ROW_COUNT)
+
+
+def test_concurrent_creations_keep_the_rows_of_one(cluster):
+    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    with first.transaction():
+        first.execute("CREATE TABLE copied AS TABLE sales")
+        second.execute("CREATE TABLE copied AS TABLE sales")
+    first.execute("CALL rumordb.wait_until_visible()")
+    assert summarize_ids(first, "copied") == (ROW_COUNT, ID_SUM)
+
+
+def test_staged_rows_follow_a_layout_change(start_cluster):
+    cluster = start_cluster(node_count=6, region_count=3, memory_mib=MEMORY_MIB)
+    connection = cluster.connect()
+    connection.execute(
+        f"CREATE TABLE sales AS SELECT id, {NOTE} AS note FROM generate_series(1, {ROW_COUNT}) id"
+    )
+    with ThreadPoolExecutor() as pool, connection.transaction():
+        connection.execute("CREATE TABLE copied AS TABLE sales")
+        removal = pool.submit(run_admin, cluster, "remove-node", "n3", "n4", "n5")
+        query = "SELECT count(*) FROM system.layout WHERE phase IN ('switching', 'dropping') OR role = 'removed'"
+        observer = cluster.connect(1)
+        wait_until(lambda: fetch_value(observer, query) > 0, 90)
+    removal.result()
+    assert summarize_ids(connection, "copied") == (ROW_COUNT, ID_SUM)
+    wait_for_equal_digests(connection)
+
+
+def test_vacuum_keeps_the_staged_rows_of_an_open_transaction(cluster):
+    writer = connect_with_token(cluster, 0)
+    with writer.transaction():
+        writer.execute("CREATE TABLE copied AS TABLE sales")
+        cluster.run_statements("PURGE system.recycle_bin", "VACUUM", index=1)
+    assert summarize_ids(writer, "copied") == (ROW_COUNT, ID_SUM)
+    writer.execute("DELETE FROM copied WHERE id = 1")
+    writer.execute("VACUUM")
+    cluster.restart_nodes()
+    assert summarize_ids(cluster.connect(), "copied") == (ROW_COUNT - 1, ID_SUM - 1)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_node_with_an_emptied_disk_recovers_the_adopted_rows(cluster, index):
+    cluster.run_statements(
+        "CREATE TABLE copied AS TABLE sales", "CALL rumordb.wait_until_visible()"
+    )
+    cluster.kill_nodes(index)
+    shutil.rmtree(cluster.directory / f"n{index}")
+    cluster.start_nodes()
+    connection = cluster.connect(2)
+    wait_for_equal_digests(connection)
+    wait_for_stored_rows(connection, 2 * ROW_COUNT)
+    time.sleep(15)
+    assert summarize_ids(cluster.connect(index), "copied") == (ROW_COUNT, ID_SUM)
