@@ -39,7 +39,7 @@ impl Binder<'_> {
         };
         rest.iter().try_fold(self.bind_joins(first, scope, scope)?, |left, table| {
             let right = self.bind_joins(table, scope, &scope.enter_relation(&left))?;
-            self.join_relations(left, right, JoinType::Inner, &JoinConstraint::None, scope)
+            self.join_relations(left, right, JoinType::Inner, (&JoinConstraint::None, None), scope)
         })
     }
 
@@ -69,11 +69,22 @@ impl Binder<'_> {
                         (JoinType::Right, constraint)
                     }
                     JoinOperator::FullOuter(constraint) => (JoinType::Full, constraint),
+                    JoinOperator::AsOf { match_condition, constraint } => {
+                        let right = self.bind_table_factor(&join.relation, scope, scope)?;
+                        let (right, is_in_range) = self.bind_match_condition(
+                            &left,
+                            right,
+                            (match_condition, constraint),
+                            scope,
+                        )?;
+                        let conditions = (constraint, Some(is_in_range));
+                        return self.join_relations(left, right, JoinType::Left, conditions, scope);
+                    }
                     _ => return build_unsupported_error(format_args!("the join {join}")),
                 };
                 let lateral_scope = lateral_scope.enter_relation(&left);
                 let right = self.bind_table_factor(&join.relation, scope, &lateral_scope)?;
-                self.join_relations(left, right, join_type, constraint, scope)
+                self.join_relations(left, right, join_type, (constraint, None), scope)
             },
         )
     }
@@ -83,7 +94,7 @@ impl Binder<'_> {
         mut left: Relation,
         mut right: Relation,
         join_type: JoinType,
-        constraint: &JoinConstraint,
+        (constraint, bound_condition): (&JoinConstraint, Option<Expr>),
         scope: &Scope,
     ) -> Result<Relation> {
         let list_qualifiers = |relation: &Relation| {
@@ -103,7 +114,7 @@ impl Binder<'_> {
                 format!("table name \"{name}\" specified more than once"),
             );
         }
-        let (mut columns, mut conditions) = (Vec::new(), Vec::new());
+        let (mut columns, mut conditions) = (Vec::new(), Vec::from_iter(bound_condition));
         let mut names = list_shared_names(&left, &right, constraint);
         let alias_index = names.iter().position(|name| name == JOIN_ALIAS);
         let alias = alias_index.and_then(|index| names.split_off(index).pop());

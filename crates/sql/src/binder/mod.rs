@@ -6,6 +6,7 @@
 
 pub(crate) mod aggregate_call;
 mod array;
+mod asof_join;
 mod call;
 mod catalog;
 mod coercion;
