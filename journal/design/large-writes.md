@@ -11,8 +11,11 @@ every large dbt model. The rows must be written by many commits, and still appea
 
 1. A commit declares the generation. No name refers to it.
 2. The tasks that compute the rows commit them as *chunks* of blocks, on the bulk lane, exactly as the loader's commits are applied.
-3. The statement waits until all chunks are published.
+3. The statement waits until all chunks are stable, on two replicas in two regions.
 4. The transaction's commit adopts the generation, and depends on the chunks.
+
+The first version waited only for their publication. But chunks and the adoption have different origins, and a seal lets the dependents of void commits apply. So a region that was
+cut off, healed and then destroyed could have left a table with some of its rows. Sixteen attempts did not hit that window. A region that is cut off now stages nothing.
 
 Replication, anti-entropy and scans are unchanged. The node that has declared a generation sweeps it if nothing adopts it.
 

@@ -365,3 +365,25 @@ def test_node_with_an_emptied_disk_recovers_the_adopted_rows(cluster, index):
     wait_for_stored_rows(connection, 2 * ROW_COUNT)
     time.sleep(15)
     assert summarize_ids(cluster.connect(index), "copied") == (ROW_COUNT, ID_SUM)
+
+
+def test_region_that_is_cut_off_writes_only_what_fits_in_one_commit(cluster):
+    """Its destruction could otherwise make some chunks void, and leave the commit that adopts them."""
+    writer = connect_with_token(cluster, 2)
+    wait_for_equal_digests(writer)
+    cluster.partition_nodes(2)
+    wait_for_down_nodes(writer, 2)
+    assert capture_error(writer, "CREATE TABLE copied AS TABLE sales").sqlstate == "54000"
+    statement = "CREATE TABLE copied AS SELECT * FROM sales WHERE quantity < 5"
+    assert writer.execute(statement).rowcount == ROW_COUNT // 2
+
+
+def test_chunks_that_no_other_region_has_are_not_adopted(cluster):
+    writer = connect_with_token(cluster, 2)
+    writer.execute("CREATE TABLE notes (note text)")
+    with pytest.raises(psycopg.Error) as failure, writer.transaction():
+        writer.execute("TRUNCATE notes")
+        with writer.cursor().copy("COPY notes FROM STDIN") as copy:
+            copy.write(("x" * 999 + "\n") * 60_000)
+            cluster.partition_nodes(2)
+    assert failure.value.sqlstate == "58R01"

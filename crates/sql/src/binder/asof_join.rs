@@ -58,7 +58,10 @@ impl Binder<'_> {
                 self.bind_side_keys([left, right], operator, &sides)?
             }
             _ => {
-                return fail(SqlState::SYNTAX_ERROR, "MATCH_CONDITION needs one of >=, >, <= and <");
+                return fail(
+                    SqlState::SYNTAX_ERROR,
+                    "MATCH_CONDITION needs one of >=, >, <= and <",
+                );
             }
         };
         let equalities = match constraint {

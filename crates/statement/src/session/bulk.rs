@@ -100,7 +100,8 @@ impl Session {
         batches: BatchStream,
         staging: Option<&mut Option<StagedGeneration>>,
     ) -> SqlResult<usize> {
-        let mut staging = staging.filter(|_| self.node.store.is_none());
+        let mut staging =
+            staging.filter(|generation| generation.is_some() || self.can_stage_rows());
         let max_input_bytes = match staging {
             Some(_) => BLOCK_INPUT_BYTES.min(self.node.replication.get_max_commit_size() / 2),
             None => BLOCK_INPUT_BYTES,

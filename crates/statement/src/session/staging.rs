@@ -14,6 +14,7 @@ use arrow::array::AsArray;
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, Privilege, extend_column_drops, list_adopted_generations};
 use rumordb_maintenance::StagingLease;
 use rumordb_query::DeferredQuery;
@@ -22,7 +23,7 @@ use rumordb_replication::service::{decode_message, encode_message};
 use rumordb_sql::{ResultColumn, convert_error};
 use rumordb_transaction::build_replacement_error;
 use rumordb_types::{
-    Cut, Mutation, RetryReason, SqlError, SqlResult, SqlState, TableId, TableSchema,
+    Cut, Mutation, Partition, RetryReason, SqlError, SqlResult, SqlState, TableId, TableSchema,
 };
 
 use super::row_writer::{ChunkTarget, WriteRequest, WriteResponse};
@@ -36,6 +37,7 @@ const MIN_DISTRIBUTED_BYTES: usize = 32 << 20;
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same while one is not. A mirror publishes them within this time, if it is reachable.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const STABILITY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A staged generation of the open transaction.
 pub(super) struct StagedGeneration {
@@ -58,13 +60,28 @@ pub(super) enum SourceRows {
 }
 
 impl Session {
+    /// Returns whether chunks can reach two replicas of each partition, in two regions if it has several.
+    /// Only then can none become void. Otherwise a write is one commit, which is lost whole or not at all.
+    pub(super) fn can_stage_rows(&self) -> bool {
+        let view = self.node.replication.get_view();
+        let layout = view.get_layout();
+        let is_redundant = |partition: &Partition| {
+            let all = partition.replicas.iter().filter_map(|&node| layout.get_node(node));
+            let current = all.clone().filter(|node| view.is_reconciled(node.id));
+            current.clone().count() >= partition.replicas.len().min(2)
+                && (all.map(|node| &node.region).all_equal()
+                    || !current.map(|node| &node.region).all_equal())
+        };
+        self.node.store.is_none() && layout.partitions.iter().all(is_redundant)
+    }
+
     /// Starts `query`, or only plans it if its nodes can write its rows.
     pub(super) async fn open_write_source(
         &mut self,
         query: &Arc<ast::Statement>,
         arguments: &Arguments,
     ) -> SqlResult<WriteSource> {
-        let min_deferred_bytes = self.node.store.is_none().then_some(MIN_DISTRIBUTED_BYTES);
+        let min_deferred_bytes = self.can_stage_rows().then_some(MIN_DISTRIBUTED_BYTES);
         self.start_query(query, arguments, Vec::new(), min_deferred_bytes).await
     }
 
@@ -196,8 +213,8 @@ impl Session {
         Ok(())
     }
 
-    /// Waits until every reachable node can read `chunks`. The adoption would else stay invisible with
-    /// them, or outlast them if a disk is lost.
+    /// Waits until every reachable node can read `chunks`, and they are stable. The adoption would else
+    /// stay invisible with them, or outlast them if a disk or a region is lost.
     async fn wait_for_chunks(&mut self, chunks: &Cut) -> SqlResult<()> {
         let (replication, start_time) = (&self.node.replication, Instant::now());
         loop {
@@ -210,7 +227,12 @@ impl Session {
                 view.get_seals().select_valid_commits(&chunks.vector) != chunks.vector;
             let cause = match result {
                 _ if has_void_chunk => "some of its rows were lost with a disk".to_owned(),
-                Ok(()) => return Ok(()),
+                _ if !self.can_stage_rows() => "too few replicas are reachable".to_owned(),
+                Ok(()) if view.get_stable_cut().vector.covers(&chunks.vector) => return Ok(()),
+                Ok(()) if start_time.elapsed() < PUBLICATION_TIMEOUT => {
+                    tokio::time::sleep(STABILITY_POLL_INTERVAL).await;
+                    continue;
+                }
                 Err(_)
                     if start_time.elapsed() < PUBLICATION_TIMEOUT
                         && unpublished.all(|(origin, _)| {
@@ -219,7 +241,7 @@ impl Session {
                 {
                     continue;
                 }
-                Err(_) => "its rows have not reached the replicas".to_owned(),
+                _ => "its rows have not reached the replicas".to_owned(),
             };
             let message =
                 format!("the statement was interrupted, and has changed nothing: {cause}");
