@@ -325,7 +325,10 @@ fn failed_routers_cost_no_announcement_and_no_lease() {
         let others = others.filter(|other| ![FIRST, READER].contains(other));
         cluster.faults.broken_links.extend(others.map(|other| (router, other)));
     }
-    cluster.run_for(5 * SECOND);
+    for _ in 0..500 {
+        cluster.run_for(10 * MILLISECOND);
+        assert!(!needs_lookup(&mut cluster, READER), "a lease has ended at {:?}", cluster.now);
+    }
     let start_time = cluster.now;
     let commit = write_as_session(&mut cluster, &mut history);
     assert!(cluster.now - start_time < 500 * MILLISECOND, "{:?}", cluster.now - start_time);

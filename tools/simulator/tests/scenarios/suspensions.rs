@@ -91,7 +91,6 @@ fn a_failed_link_a_region_cut_and_its_gradual_heal_suspend_nobody() {
     assert_eq!(cluster.layout.version, 1);
 }
 
-/// The new replicas have not received the writes of the returning node, and must not count as holding them.
 #[test]
 fn a_node_returns_with_its_writes_in_each_phase() {
     use LayoutPhase::*;
@@ -121,7 +120,34 @@ fn a_node_returns_with_its_writes_in_each_phase() {
     }
 }
 
-/// Two replicas of every partition have the commits, so the logs have released them.
+/// The returning node writes to the old layout alone until it has stored the state.
+#[test]
+fn new_replicas_do_not_count_as_holding_the_writes_of_a_returning_node() {
+    let (mut cluster, mut history) = start_cluster(6);
+    cluster.partition_nodes(&[ABSENT_NODE]);
+    cluster.run_for(6 * SECOND);
+    cluster.worker_delays.insert((Lane::Live, Role::Layout), 3 * SECOND);
+    suspend_nodes(&mut cluster, FIRST, &[ABSENT_NODE]);
+    cluster.run_until("the phase is reached", 120 * SECOND, |cluster| {
+        get_state(cluster, FIRST).phase == LayoutPhase::Synchronizing
+    });
+    let target = get_state(&cluster, FIRST).target.clone().unwrap();
+    cluster.worker_delays.insert((Lane::Bulk, Role::Supply), 10 * SECOND);
+    cluster.faults.broken_links.clear();
+    cluster.run_for(SECOND);
+    let commit = history.execute_write(&mut cluster, ABSENT_NODE, &Cut::default()).unwrap().id;
+    cluster.run_until("the commit is stable", 60 * SECOND, |cluster| {
+        cluster.get_view(FIRST).unwrap().get_stable_cut().vector.contains_commit(commit)
+    });
+    for partition in &target.partitions {
+        for &node in &partition.replicas {
+            let vector = cluster.get_process(node).unwrap().storage.get_vector(partition.id);
+            assert!(vector.contains_commit(commit), "partition {} at node {node}", partition.id);
+        }
+    }
+}
+
+/// The change waits for those commits, and names the suspended nodes that have them.
 #[test]
 fn suspended_nodes_return_with_the_only_copies_of_their_commits() {
     let (mut cluster, mut history) = start_cluster(3);
