@@ -38,7 +38,12 @@ partition. So retirement still waits for every member, as purges do, and a front
 ## Results
 
 `rumordb-simulator faults` suspends nodes from seed 4000000000 on, by the timer and by request, and ends their outages in every phase. Each run then cuts one node off, which keeps
-writing, and requires a rebuild within 60 s. The 120 seeds from 4500000000 had 103 such rebuilds, 194 returns during a change and 781 finished changes.
+writing, and requires a rebuild within 60 s. The 120 seeds from 4500000000 had 103 such rebuilds, 194 returns during a change and 781 finished changes. They passed, and so did
+700 further seeds after later changes.
+
+I then removed rules to see whether a test needs them. No scenario needed the rule for the frontiers of a node that writes to the old layout alone: the commits of its isolation list
+every node as lagging anyway. One that writes just after the heal now fails without it. The handover during a change is needed by no scenario and by none of 100 seeds. It comes from a model in which two
+suspended nodes can hold two replicas of every partition, which takes further faults in a real layout.
 
 A node that returns with its disk fetches no delta if nothing was written meanwhile. The duration of a rebuild at full size was not measured. At the limit of 32 MiB/s, a replica of
 15 GB takes 8 minutes, and three nodes copy one each.
