@@ -49,6 +49,9 @@ A deletion erases the writes that precede it. The second copy of a deletion is s
 
 That rule first included the deletion's own transaction. Seed 22 lost a row: the second copy of a transaction that deletes and inserts a key erased the insert of the first.
 
+The late copy of a paused gateway *follows* the deletion. It is in no row and no conflict, so its values would have stayed on disk unnoticed. Any deletion of the key therefore erases a write
+whose earlier copy is in the frontier.
+
 ## Whose row it is
 
 The design allowed edits only if the store's column is in the primary key. The reference schema has it outside, so the gateway reads such rows and checks the filter before and after each edit.

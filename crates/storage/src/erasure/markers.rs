@@ -252,7 +252,7 @@ fn list_markers(table: &Table, batch: &KeyBatch, frontier: &VersionVector) -> Sq
         for found in chunk.operations {
             let (index, write, position) =
                 (found.key_index, &found.run.first, found.get_position());
-            let deletion = deletions.find_erasing_deletion(index, position);
+            let deletion = deletions.find_erasing_deletion(index, position, frontier);
             if write.action.is_erasable()
                 && deletion.is_some_and(|commit| commit != write.commit.id)
                 && !deletions.is_erased(index, write, position)

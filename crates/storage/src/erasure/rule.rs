@@ -9,7 +9,9 @@
 //!
 //! Of the unseen writes, a store's deletion erases only the earlier ones of that store. A gateway that is cut off
 //! may hold an earlier copy of the deletion. Once that arrives, the writes between the copies affect the row.
+//! A second copy of a store's write is erased with any deletion of its key, also if it follows that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -26,8 +28,13 @@ use crate::operation::{Action, CommitHeader, Key, Position, Provenance};
 use crate::replica::Table;
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
-/// The stamps of one key, in replay order.
-type StampList = Vec<(Position, Arc<Stamp>)>;
+#[derive(Clone)]
+struct StoredStamp {
+    position: Position,
+    stamp: Arc<Stamp>,
+    /// The commits that have brought its transaction to the key before.
+    earlier_copies: Vec<CommitId>,
+}
 
 /// The deletions in `(base, frontier]` erase all earlier operations of their keys in `frontier`.
 #[derive(Clone, Debug, Serialize)]
@@ -55,8 +62,8 @@ pub(crate) struct Deletions<'a> {
     ranges: &'a [ErasedRange],
     keys: &'a [Key],
     lists: Vec<Vec<(Position, CommitHeader)>>,
-    /// The stamps of each key with a deletion.
-    stamps: Vec<StampList>,
+    /// The stamps of each key with a deletion, in replay order.
+    stamps: Vec<Vec<StoredStamp>>,
 }
 
 impl ErasureScope {
@@ -129,8 +136,15 @@ impl<'a> Deletions<'a> {
                     && frontier.contains_commit(operation.commit.id)
             }) && self.can_erase_unseen(key_index, *end, position)
         };
+        let is_copy_in_range = |ErasedRange { base, frontier }: &ErasedRange| {
+            let is_in_range = |id| frontier.contains_commit(id) && !base.contains_commit(id);
+            deletions.iter().any(|(_, commit)| is_in_range(commit.id))
+                && self.is_second_copy(key_index, position, frontier)
+        };
         operation.action.is_erasable()
-            && (later.iter().any(has_seen) || later.iter().any(shares_range))
+            && (later.iter().any(has_seen)
+                || later.iter().any(shares_range)
+                || self.ranges.iter().any(is_copy_in_range))
     }
 
     /// Returns the position of the last deletion of the key with `key_index`.
@@ -138,26 +152,48 @@ impl<'a> Deletions<'a> {
         Some(self.lists.get(key_index)?.last()?.0)
     }
 
-    /// Returns the last deletion of the key with `key_index` that an [`ErasedRange`] lets erase the write at `position`.
-    pub fn find_erasing_deletion(&self, key_index: usize, position: Position) -> Option<CommitId> {
-        let ends = self.lists.get(key_index)?.iter().rev().map(|(end, _)| *end);
+    /// Returns the last deletion of the key with `key_index` that an [`ErasedRange`] with `frontier` lets erase the write at `position`.
+    pub fn find_erasing_deletion(
+        &self,
+        key_index: usize,
+        position: Position,
+        frontier: &VersionVector,
+    ) -> Option<CommitId> {
+        let mut ends = self.lists.get(key_index)?.iter().rev().map(|(end, _)| *end);
+        if self.is_second_copy(key_index, position, frontier) {
+            return ends.next().map(|(_, commit, _)| commit);
+        }
         let mut later = ends.take_while(|&end| position < end);
         later
             .find(|&end| self.can_erase_unseen(key_index, end, position))
             .map(|(_, commit, _)| commit)
     }
 
+    /// Returns whether `frontier` holds the write at `position`, and an earlier copy of its transaction.
+    pub fn is_second_copy(
+        &self,
+        key_index: usize,
+        position: Position,
+        frontier: &VersionVector,
+    ) -> bool {
+        frontier.contains_commit(position.1)
+            && self.find_stamp(key_index, position).is_some_and(|stored| {
+                stored.earlier_copies.iter().any(|&copy| frontier.contains_commit(copy))
+            })
+    }
+
+    /// Returns the stamp of the operation at `position`.
+    fn find_stamp(&self, key_index: usize, position: Position) -> Option<&StoredStamp> {
+        let stamps = &self.stamps[key_index];
+        let earlier = &stamps[..stamps.partition_point(|stored| stored.position < position)];
+        earlier.last().filter(|stored| stored.position.1 == position.1)
+    }
+
     /// Returns whether the write at `position` precedes every copy of the deletion at `end`, or is a second copy.
     /// Another copy of the deletion's own transaction can insert the row again.
     fn can_erase_unseen(&self, key_index: usize, end: Position, position: Position) -> bool {
-        let stamps = &self.stamps[key_index];
-        let find_stamp = |position: Position| {
-            let earlier = &stamps[..stamps.partition_point(|(other, _)| *other < position)];
-            earlier
-                .last()
-                .filter(|((_, commit, _), _)| *commit == position.1)
-                .map(|(_, stamp)| stamp)
-        };
+        let find_stamp =
+            |position| self.find_stamp(key_index, position).map(|stored| &stored.stamp);
         find_stamp(end).is_none_or(|deletion| {
             find_stamp(position).is_some_and(|write| {
                 write.sequence < deletion.sequence
@@ -172,7 +208,7 @@ fn load_stamps(
     table: &Table,
     batch: &KeyBatch,
     deletions: &[Vec<(Position, CommitHeader)>],
-) -> SqlResult<Vec<StampList>> {
+) -> SqlResult<Vec<Vec<StoredStamp>>> {
     let mut stamps = vec![Vec::new(); deletions.len()];
     let indices = deletions.iter().positions(|list| !list.is_empty()).collect_vec();
     if indices.is_empty() {
@@ -181,13 +217,26 @@ fn load_stamps(
     visit_operations(table, &batch.select_keys(&indices)?, &OperationFilter::default(), |chunk| {
         for found in chunk.operations {
             if let Action::Stamp(stamp) = &found.run.first.action {
-                stamps[indices[found.key_index]].push((found.get_position(), stamp.clone()));
-                batch.charge_bytes(size_of::<(Position, Stamp)>())?;
+                let (position, stamp) = (found.get_position(), stamp.clone());
+                stamps[indices[found.key_index]].push(StoredStamp {
+                    position,
+                    stamp,
+                    earlier_copies: Vec::new(),
+                });
+                batch.charge_bytes(size_of::<(StoredStamp, Stamp)>())?;
             }
         }
         Ok(())
     })?;
-    stamps.iter_mut().for_each(|list| list.sort_by_key(|(position, _)| *position));
+    for list in &mut stamps {
+        list.sort_by_key(|stored| stored.position);
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for StoredStamp { position, stamp, earlier_copies } in list {
+            let commits = copies.entry((stamp.boot, stamp.sequence)).or_default();
+            earlier_copies.clone_from(commits);
+            commits.push(position.1);
+        }
+    }
     Ok(stamps)
 }
 

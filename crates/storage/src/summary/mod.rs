@@ -113,7 +113,10 @@ impl KeySummary {
         self.operation_count += 1;
         if state.skip_operation(provenance) {
             self.order.append_barrier(position);
-            return false;
+            // The preparation of an erasure finds a second copy by this flag.
+            let is_second_copy = !matches!(provenance.action, Action::Stamp(_));
+            self.may_have_conflict |= is_second_copy;
+            return is_second_copy;
         }
         let expired_row = state.take_expired_row(table, Some((provenance, key_expiries)));
         let has_expiry_conflict = expired_row.is_some_and(|row| {

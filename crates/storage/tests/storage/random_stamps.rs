@@ -424,14 +424,10 @@ fn erasures_neither_remove_later_writes_nor_admit_second_copies() {
 }
 
 #[test]
-fn deletion_erases_the_writes_of_its_store_that_its_cut_lacks() {
-    let (node, schema) = (Node::start_default(), build_schema(build_definition("t")));
-    let key = vec![Value::Integer(1)];
-    let operations = [
-        Operation::InsertNew { row: build_row(1, 0, "secret") },
-        Operation::Delete { key: key.clone() },
-    ];
-    for (sequence, operation) in (1..).zip(operations) {
+fn deletion_erases_each_copy_of_the_writes_of_its_store() {
+    let (schema, key) = (build_schema(build_definition("t")), vec![Value::Integer(1)]);
+    let insert = Operation::InsertNew { row: build_row(1, 0, "secret") };
+    let forward_entry = |node: &Node, origin, sequence, timestamp, operation: &Operation| {
         let stamp = Arc::new(Stamp {
             boot: StoreBoot { store_id: 17, boot_id: 1 },
             sequence,
@@ -440,23 +436,34 @@ fn deletion_erases_the_writes_of_its_store_that_its_cut_lacks() {
             earlier_boots: Vec::new(),
             store_column: None,
         });
-        let mutation =
-            build_mutation(&schema, vec![Operation::Stamp { key: key.clone(), stamp }, operation]);
+        let operations = vec![Operation::Stamp { key: key.clone(), stamp }, operation.clone()];
+        let mutations = vec![build_mutation(&schema, operations)];
         node.apply_commit(&build_commit(
-            (1, sequence),
-            sequence,
+            (origin, sequence),
+            timestamp,
             &VersionVector::default(),
-            vec![mutation],
+            mutations,
         ));
-    }
-    let has_secret = || {
-        node.export_replicas()
-            .iter()
-            .any(|(bytes, _)| bytes.windows(6).any(|window| window == b"secret"))
     };
-    assert!(has_secret());
-    commit_at(&node, ERASURE_ORIGIN, 3, plan_erasure(&node, &node.get_vector(), false).1);
-    reclaim_space(&node);
-    assert!(!has_secret());
-    assert_eq!(node.read_conflicts(), []);
+    let run_erasure = |node: &Node, timestamp| {
+        let has_secret = || {
+            let mut exports = node.export_replicas().into_iter();
+            exports.any(|(bytes, _)| bytes.windows(6).any(|window| window == b"secret"))
+        };
+        assert!(has_secret());
+        commit_at(node, ERASURE_ORIGIN, timestamp, plan_erasure(node, &node.get_vector(), false).1);
+        reclaim_space(node);
+        assert!(!has_secret());
+        assert_eq!((node.read_table(&schema), node.read_conflicts()), (vec![], vec![]));
+    };
+    for is_copy_after_erasure in [false, true] {
+        let node = Node::start_default();
+        forward_entry(&node, 1, 1, 1, &insert);
+        forward_entry(&node, 1, 2, 2, &Operation::Delete { key: key.clone() });
+        if is_copy_after_erasure {
+            run_erasure(&node, 3);
+        }
+        forward_entry(&node, 2, 1, 4, &insert);
+        run_erasure(&node, 5);
+    }
 }

@@ -153,7 +153,18 @@ impl TargetConverter {
                 index,
                 action.clone().map(|action| action.get_operand().clone()),
             )?;
-            assignments.push(Assignment { column: column.id, action: action? });
+            let (action, store_id) = (action?, self.stamp.boot.store_id);
+            // The check of the filter covers only a row that the gateway can see.
+            if self.stamp.store_column == Some(column.id)
+                && action.get_set_value() != Some(&Value::Integer(store_id.into()))
+            {
+                let message = format!(
+                    "store {store_id} cannot give a row of relation \"{}\" to another store",
+                    schema.name
+                );
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
+            assignments.push(Assignment { column: column.id, action });
             indices.push(index);
         }
         // See `plan::check`. The store has written all these columns, unless the constraint is newer.

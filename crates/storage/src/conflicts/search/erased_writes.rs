@@ -215,19 +215,23 @@ impl UnseenWrites<'_> {
             }
             let (id, position) =
                 (numberings[index].assign_id(provenance), provenance.get_position());
-            if deletions.find_last_position(index) <= Some(position)
-                || provenance.action.is_deletion()
+            if provenance.action.is_deletion()
                 || !search.cut.contains_commit(provenance.commit.id)
                 || deletions.is_erased(index, provenance, position)
             {
                 return Ok(());
             }
-            let Some(deletion) = deletions.find_erasing_deletion(index, position) else {
-                report.table_names.insert(search.renamed_schema.name.clone());
+            let Some(deletion) = deletions.find_erasing_deletion(index, position, &search.cut)
+            else {
+                if Some(position) < deletions.find_last_position(index) {
+                    report.table_names.insert(search.renamed_schema.name.clone());
+                }
                 return Ok(());
             };
             report.add_unseen_write(deletion);
-            if named_commits[index].contains_operation(provenance) {
+            if named_commits[index].contains_operation(provenance)
+                && !deletions.is_second_copy(index, position, &search.cut)
+            {
                 let size = CONFLICT_BYTE_COUNT
                     + measure_values(&operation.row)
                     + provenance.action.measure_assignments();
