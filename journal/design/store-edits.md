@@ -72,6 +72,12 @@ a crash between the two would apply a covered increment again.
 | A periodic `VACUUM FULL` | It fails while any store is connected. |
 | **A connection deletes its row after 256 writes and starts another** | Chosen. The daily erasure removes the updates, and one deletion remains for them. |
 
+## Resident memory
+
+A store had 149 MiB resident, of which 37 MiB were its own. The rest are clean pages of an executable with 170 MiB of code, which the kernel maps around each fault.
+`MADV_RANDOM` and `MADV_NOHUGEPAGE` on those mappings changed nothing, with a warm or a cold page cache: the peak stayed between 134 and 143 MiB in a short run.
+Unmapping them periodically would lower the figure and free no memory, so it was not built. A smaller executable for stores, or one whose functions are ordered by use, would help. Neither was tried.
+
 ## Tests
 
 `random_stamps.rs` compares storage with a model that applies each transaction once, under overlapping batches, gaps, restored disks and erasures. `test_random_edits.py` checks
