@@ -9,9 +9,9 @@ import pytest
 from psycopg import errors
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
 from support.conflicts import add_conflicts, fetch_lost_values
-from support.connections import record_warnings, run_until_visible
+from support.connections import connect_with_token, record_warnings, run_until_visible
 from support.network_faults import connect_across_partition, heal_partition
-from support.node_states import wait_for_equal_digests, wait_for_node_state
+from support.node_states import wait_for_down_nodes, wait_for_equal_digests, wait_for_node_state
 from support.renames import PUBLICATION, STAGING_SETUP
 
 SETUP = "CREATE TABLE items (id int PRIMARY KEY, note text); INSERT INTO items VALUES (1, 'a'), (2, 'b')"
@@ -275,3 +275,18 @@ def test_full_disk_purges_the_bin(start_cluster_with_small_disks, is_node_down):
     connection.execute("SET rumordb.session_token = ''")
     expected_kinds = ["duplicate_key"] * 3 + ["forced_purge"] * is_node_down
     wait_until(lambda: [kind for kind, _ in fetch_lost_values(connection)] == expected_kinds)
+
+
+@pytest.mark.xfail(reason="no purge is pending once VACUUM has returned", strict=True)
+def test_node_that_has_blocked_a_vacuum_is_named(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE notes (id int)", "INSERT INTO notes VALUES (1)")
+    connection = connect_with_token(cluster, 0)
+    cluster.kill_nodes(2)
+    wait_for_down_nodes(connection, 1)
+    connection.execute("DROP TABLE notes")
+    warnings = record_warnings(connection)
+    connection.execute("VACUUM")
+    assert any("system.recycle_bin stay: nodes n2" in warning for warning in warnings)
+    time.sleep(5)
+    assert fetch_rows(connection, "SELECT node FROM system.nodes WHERE blocks_purge") == [("n2",)]

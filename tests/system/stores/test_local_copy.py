@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
-from support.connections import capture_error
+from support.connections import capture_error, connect_with_token, poll_until
+from support.network_faults import partition_cluster
 from support.stores import (
     SHOP_SETUP,
     insert_sales,
@@ -170,3 +171,18 @@ def test_store_without_its_copy_still_sells(start_cluster, add_store, fault):
     store.set_links(0)
     wait_for_rows(till, REVENUE, [(1, 5)])
     wait_for_rows(office, "SELECT count(*) FROM sales", [(2,)])
+
+
+@pytest.mark.xfail(reason="the copy's cut is unreadable at the other gateways", strict=True)
+def test_copy_follows_a_connected_gateway_after_an_isolated_one(start_cluster, add_store):
+    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
+    office, isolated = (connect_with_token(cluster, index) for index in (0, 2))
+    store.set_links(2)
+    wait_for_rows(till, "SELECT gateway FROM system.outbox", [(store.links[2].address,)])
+    partition_cluster(cluster, [2], isolated, office)
+    isolated.execute("INSERT INTO items VALUES (3, 1)")
+    wait_for_rows(till, "SELECT count(*) FROM local.items", [(3,)])
+    store.set_links(0, 1)
+    office.execute("UPDATE items SET price = 9 WHERE item_id = 1")
+    query = "SELECT price FROM local.items WHERE item_id = 1"
+    assert poll_until(lambda: fetch_value(till, query), 9, 20) == 9

@@ -368,3 +368,18 @@ def test_receipt_row_is_replaced_so_that_an_erasure_reclaims_it(start_cluster, a
     office.execute("VACUUM")
     check_stock(office, till, [(1, 100, "259"), (2, 100, "milk"), (3, 100, "rice")])
     assert fetch_rows(office, "SELECT DISTINCT table_name FROM system.conflicts") == [("stock",)]
+
+
+@pytest.mark.xfail(reason="the store rounds the amount to REAL before it adds it", strict=True)
+def test_increment_of_a_real_column_is_rounded_once(start_cluster, add_store):
+    setup = (
+        "CREATE TABLE weights (id int PRIMARY KEY, weight real)",
+        "INSERT INTO weights VALUES (1, 2.675), (2, 2.675)",
+        "CREATE PUBLICATION shop FOR TABLE weights",
+    )
+    _, _, office, till = start_editing_shop(start_cluster, add_store, setup=setup, tables="weights")
+    statement = "UPDATE weights SET weight = weight - 2.675 WHERE id = {}"
+    office.execute(statement.format(1))
+    till.execute(statement.format(2))
+    expected_weight = fetch_value(office, "SELECT weight FROM weights WHERE id = 1")
+    assert fetch_value(till, "SELECT weight FROM local.weights WHERE id = 2") == expected_weight
