@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import psycopg
 import pytest
-from support.cluster import fetch_rows, fetch_value
+from support.cluster import fetch_rows, fetch_value, wait_until
 
 DESCRIPTION_QUERY = (
     "SELECT count(*), sum(price) FROM sales JOIN items USING (item_id) WHERE description LIKE '7%'"
@@ -213,3 +213,34 @@ def test_join_with_grouped_long_texts_does_not_run_out_of_memory(start_cluster):
     query = """SELECT sum(length(left(description, quantity))) FROM sales
                JOIN (SELECT code, max(description) AS description FROM products GROUP BY 1) grouped USING (code)"""
     assert fetch_value(connection, query) == 3_000_000
+
+
+def test_first_rows_of_a_join_follow_later_writes(start_cluster):
+    """The planner computes these rows from a few candidates, so no plan may keep them."""
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, label text)",
+        "CREATE TABLE sales (id int PRIMARY KEY, item_id int)",
+        "INSERT INTO items SELECT g, 'item ' || g FROM generate_series(0, 99) g",
+        "INSERT INTO sales SELECT g, g % 100 FROM generate_series(1, 600000) g",
+    )
+    connection = cluster.connect()
+    query = """SELECT s.id, label FROM sales s JOIN items i ON i.id = item_id
+               ORDER BY s.id DESC LIMIT 1"""
+
+    def fetch_last_sale():
+        return connection.execute(query, prepare=True).fetchone()
+
+    def uses_candidates():
+        return "evaluated during planning" in fetch_rows(connection, f"EXPLAIN {query}")[0][0]
+
+    wait_until(uses_candidates)
+    assert [fetch_last_sale() for _ in range(8)] == [(600_000, "item 0")] * 8
+    connection.execute("INSERT INTO sales VALUES (600001, 7)")
+    assert fetch_last_sale() == (600_001, "item 7")
+    with connection.transaction(force_rollback=True):
+        connection.execute("INSERT INTO sales VALUES (600002, 8)")
+        assert fetch_last_sale() == (600_002, "item 8")
+    # No candidate has an item now.
+    connection.execute("INSERT INTO sales SELECT g, -1 FROM generate_series(700000, 701000) g")
+    assert fetch_last_sale() == (600_001, "item 7")
