@@ -72,3 +72,4 @@ These entries cover wrong or refused query results.
 - [References to a correlated WITH query choose different ties](ties-in-correlated-with-query.md)
 - [Some timestamps were read in the wrong time zone](timestamp-input-zone.md)
 - [A repeated parameter got the type of the wrong use](type-of-a-repeated-parameter.md)
+- [A wide NUMERIC of a dimension matched by its low 64 bits](wide-numeric-key-of-a-dimension.md)

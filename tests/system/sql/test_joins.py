@@ -244,3 +244,22 @@ def test_first_rows_of_a_join_follow_later_writes(start_cluster):
     # No candidate has an item now.
     connection.execute("INSERT INTO sales SELECT g, -1 FROM generate_series(700000, 701000) g")
     assert fetch_last_sale() == (600_001, "item 7")
+
+
+@pytest.mark.parametrize("strategy", ["auto", "semi_join"])
+def test_wide_numeric_of_a_dimension_is_a_whole_join_key(start_cluster, strategy):
+    """The unscaled amounts of the last two items are multiples of 2^64, and so have the low bits of 0."""
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE sales (id bigint PRIMARY KEY, item_id bigint)",
+        "CREATE TABLE items (id bigint PRIMARY KEY, amount numeric(26, 4))",
+        "CREATE TABLE bands (amount numeric(26, 4) PRIMARY KEY) DISTRIBUTED REPLICATED",
+        "INSERT INTO sales SELECT g, g % 3 FROM generate_series(1, 9000) g",
+        "INSERT INTO items VALUES (0, 0), (1, -9223372036854775808), (2, 1844674407370955.1616)",
+        "INSERT INTO bands VALUES (0), (1844674407370955.1616)",
+    )
+    connection = cluster.connect()
+    connection.execute(f"SET rumordb.join_strategy = {strategy}")
+    query = """SELECT item_id, count(b.amount), count(*) FILTER (WHERE b.amount > 0) FROM sales
+               LEFT JOIN items i ON i.id = item_id LEFT JOIN bands b USING (amount) GROUP BY 1 ORDER BY 1"""
+    assert fetch_rows(connection, query) == [(0, 3000, 0), (1, 0, 0), (2, 3000, 3000)]

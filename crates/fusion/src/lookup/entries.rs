@@ -17,8 +17,8 @@ use super::keys::{
     Keys, compute_distribution_hashes, convert_key_columns, is_distributed_by_key, list_valid_keys,
 };
 use crate::resources::reserve_memory;
-use crate::scan::{Domain, EntryCodes, IntegerExpression, SegmentScan};
-use crate::specification::{Dimension, Lookup, LookupMethod, parse_lookup_column};
+use crate::scan::{Domain, Encoding, EntryCodes, IntegerExpression, SegmentScan};
+use crate::specification::{Dimension, Lookup, LookupMethod, fits_64_bits, parse_lookup_column};
 
 const PURPOSE: &str = "distinct keys of a lookup";
 /// A derived dictionary is used if at least this fraction of the rows is selected, as a divisor.
@@ -66,6 +66,11 @@ impl SegmentKeys {
             columns.iter().filter_map(|column| parse_lookup_column(column)).unzip();
         if parents.len() == lookup.keys.len()
             && let Ok(&parent) = parents.iter().all_equal_value()
+            // A group table compares 64 bits, and the outputs of a lookup can be wider decimals.
+            && outputs.iter().all(|&output| match &scan.program.lookups[parent].encodings[output] {
+                Encoding::Integer(data_type) => fits_64_bits(data_type),
+                Encoding::Interned(_) => true,
+            })
             && scan.get_lookup_table(parent)?.entry_count <= 2 * estimate_rows()?
         {
             return Self::chain_keys(scan, parent, &outputs, dimension, pool);
