@@ -288,3 +288,19 @@ def test_text_of_a_scalar_subquery_needs_a_deterministic_plan(start_cluster):
             connection.execute(f"SELECT ({subquery})::text")
         query = f"SELECT round(({subquery}) / 3, 2)::text"
         assert fetch_value(connection, query) == "11111111111.11"
+
+
+@pytest.mark.xfail(strict=True, reason="fails with 42601, as if the subquery were correlated")
+def test_limited_lateral_join_in_a_subquery_of_a_volatile_with_query(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_statements(
+        "CREATE TABLE stores (id int PRIMARY KEY, duration interval, token uuid)",
+        "INSERT INTO stores VALUES (1, '1 day', NULL)",
+    )
+    query = """WITH common AS (SELECT duration FROM stores), drawn AS (
+                   SELECT duration, random() AS draw FROM common WHERE (
+                       SELECT 15 FROM common c JOIN LATERAL (
+                           SELECT token FROM stores s WHERE s.duration = c.duration ORDER BY 1 LIMIT 2
+                       ) l ON true ORDER BY 1 LIMIT 1) > 14)
+               SELECT 1 FROM drawn WHERE draw < 0.5 UNION ALL SELECT 1 FROM drawn WHERE draw >= 0.5"""
+    assert cluster.connect().execute(query).fetchall() == [(1,)]
