@@ -173,7 +173,8 @@ impl PageCache {
     pub(crate) fn admit_sparse_read(&self, key: CacheKey, byte_count: usize) -> bool {
         let entries = self.get_entries(key);
         entries.weight() + byte_count as u64 <= entries.capacity() / 2
-            && self.miss_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(MISSES_PER_ADMISSION)
+            && (self.miss_count.fetch_add(1, Ordering::Relaxed) + 1)
+                .is_multiple_of(MISSES_PER_ADMISSION)
     }
 
     pub(crate) fn remove_entry(&self, segment_id: u64, key: CacheKey) {
