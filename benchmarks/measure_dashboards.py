@@ -97,7 +97,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=15, help="the length of each phase")
     parser.add_argument("--rate", type=int, default=1000, help="the offered queries a second")
     parser.add_argument("--higher-rates", type=int, nargs="*", default=[2000, 3000])
-    parser.add_argument("--runaway-rate", type=int, default=500)
+    parser.add_argument("--lower-rate", type=int, default=500, help="that of the comparisons")
     return parser.parse_args()
 
 
@@ -117,12 +117,12 @@ def main() -> None:
         time.sleep(2 * DRAIN_SECONDS)
         driver.run_phase("cold", arguments.rate, seconds)
         driver.run_phase("warm", arguments.rate, seconds)
-        driver.run_phase("shared address", arguments.rate, seconds, "--shared-address")
-        driver.run_phase("alone", arguments.runaway_rate, seconds)
+        driver.run_phase("alone", arguments.lower_rate, seconds)
         with run_runaway_join(local_cluster.read_dsn(cluster)):
-            driver.run_phase("runaway", arguments.runaway_rate, seconds)
+            driver.run_phase("runaway", arguments.lower_rate, seconds)
         for rate in arguments.higher_rates:
             driver.run_phase("warm", rate, seconds)
+        driver.run_phase("shared address", arguments.lower_rate, seconds, "--shared-address")
         driver.verify_answers()
 
 
