@@ -29,5 +29,10 @@ a table in the body can capture a column in an argument.
 A query is planned without the catalog's functions first. Otherwise any role that can create in `public` could define `lower()` over a private table, and make every other
 role's call of the built-in `lower` fail its privilege check.
 
+At first, every body found its functions at each call, as a string body does in PostgreSQL. That was a leak: a reader of a view that masks a column defined the inner
+function in `pg_temp` or in an own schema, and saw the column. Now a function has dependencies, as a view has, and a call reaches the catalog only if its own definition
+has resolved it. Tables could not become dependencies, because scripts drop and create a table below a function. So below a view, a table that the session has chosen is refused.
+`UPDATE` and `DELETE` now also plan a table function as they plan a view, and not as `unnest`. That is a precaution: no result was seen to differ.
+
 A scalar function cannot read tables or call `random()`. `UPDATE` decides from its own text whether an assignment is a constant or an increment, and
 that stays right only if a call depends on nothing but its arguments.

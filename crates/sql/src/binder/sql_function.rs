@@ -25,6 +25,8 @@ pub struct SqlFunction {
     pub body: FunctionBody,
     /// Whether a NULL argument gives NULL, or no rows.
     pub is_strict: bool,
+    /// Whether the body is a string after `AS`, and not an expression after `RETURN`.
+    pub has_string_body: bool,
 }
 
 /// A parameter of a [`SqlFunction`].

@@ -131,6 +131,7 @@ pub fn parse_function(sql: &str) -> SqlResult<(TableName, SqlFunction)> {
             "input parameters after one with a default value must also have defaults",
         ));
     }
+    let has_string_body = parsed.body.is_some();
     let mut query = match (parsed.body, parsed.returned_value) {
         (Some(body), None) => parse_body(&body)?,
         (None, Some(value)) => {
@@ -174,8 +175,13 @@ pub fn parse_function(sql: &str) -> SqlResult<(TableName, SqlFunction)> {
     };
     let parameters =
         parsed.parameters.into_iter().map(resolve_parameter).collect::<SqlResult<_>>()?;
-    let function =
-        SqlFunction { name: name.name.clone(), parameters, body, is_strict: parsed.is_strict };
+    let function = SqlFunction {
+        name: name.name.clone(),
+        parameters,
+        body,
+        is_strict: parsed.is_strict,
+        has_string_body,
+    };
     Ok((name, function))
 }
 

@@ -1,4 +1,4 @@
-//! The columns of a written table that `RETURNING` reads through a subquery, a view or a self-join.
+//! The columns of a written table that `RETURNING` reads through a subquery, a view, a function or a self-join.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -17,8 +17,13 @@ pub(super) fn list_indirect_columns(
     node: &impl ast::Visit,
     name_scope: &NameScope,
 ) -> Vec<usize> {
-    let mut search =
-        ReferenceSearch { scope, name_scope, has_reference: false, has_unnamed_columns: false };
+    let has_call = name_scope.calls_table_function(node);
+    let mut search = ReferenceSearch {
+        scope,
+        name_scope,
+        has_reference: has_call,
+        has_unnamed_columns: has_call,
+    };
     let _ = node.visit(&mut search);
     let is_named = |column: usize| {
         syntax::contains_expression(node, |part| {
@@ -42,11 +47,15 @@ struct ReferenceSearch<'a> {
 }
 
 impl ReferenceSearch<'_> {
-    /// Returns whether `relation` is the table of the scope, or a view that reads it at any depth.
+    /// Returns whether `relation` is the table of the scope, or a view that may read it at any depth.
     fn depends_on_table(&self, relation: &CatalogTable) -> bool {
         let (mut pending, mut names) = (vec![relation.name.clone()], HashSet::new());
         while let Some(name) = pending.pop() {
             let source = self.name_scope.catalog.find_relation(&name);
+            // The tables in the body of a function are unknown until it is called.
+            if source.is_some_and(|source| source.is_function()) {
+                return true;
+            }
             if names.insert(name)
                 && let Some(view) = source.and_then(|source| source.view.as_ref())
             {

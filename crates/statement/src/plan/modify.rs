@@ -307,7 +307,7 @@ fn list_joined_reads(
     Ok(list_indirect_columns(scope, &query, name_scope))
 }
 
-/// Returns whether `node` may name a stored table, a view or a system table.
+/// Returns whether `node` may read a stored table, a view or a system table.
 fn reads_table(node: &impl ast::Visit, name_scope: &NameScope) -> bool {
     let search = ast::visit_relations(node, |name| match syntax::get_table_name(name) {
         Ok(name) if name.schema.is_none() && name_scope.find_relation(&name).is_none() => {
@@ -315,7 +315,7 @@ fn reads_table(node: &impl ast::Visit, name_scope: &NameScope) -> bool {
         }
         _ => ControlFlow::Break(()),
     });
-    search.is_break()
+    search.is_break() || name_scope.calls_table_function(node)
 }
 
 /// Plans a `DELETE` from a stored table, `system.conflicts` or `system.queries`.

@@ -3,21 +3,24 @@
 //! The catalog holds a function as a view whose name ends with `()`, and whose text is the statement
 //! that has created it. So it has a view's rules for owners, schemas, concurrent DDL and backups.
 
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_catalog::{
     CatalogTable, CatalogView, FUNCTION_NAME_SUFFIX, FUNCTION_TEXT_PREFIX, NewRelation,
-    SchemaPrivilege, TableDefinition, ViewQuery,
+    RelationName, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableDefinition, ViewQuery,
 };
-use rumordb_sql::{FunctionBody, ResultColumn, SqlFunction};
+use rumordb_sql::{FunctionBody, ResultColumn, SqlFunction, TimeZone, parse_text_in_zone};
 use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::token_catalog::DdlKind;
+use super::views::list_column_names;
 use crate::parser::syntax::{TableName, quote_name};
 use crate::parser::{self, FunctionStatement, Persistence};
 use crate::plan::ddl::build_result_columns;
+use crate::plan::query::Caller;
 
 impl Session {
     pub(super) async fn change_functions(
@@ -73,10 +76,16 @@ impl Session {
         may_replace: bool,
         text: &str,
     ) -> SqlResult<()> {
-        let function = self.parse_definition(Some(text)).await?;
+        let definition = text.to_owned();
+        let parse_with_calls = move || {
+            let mut function = parser::parse_function(&definition)?.1;
+            Ok((function.list_called_names(), function))
+        };
+        let (called_names, function) = self.node.run_planning(parse_with_calls).await?;
         let entry_name =
             TableName { name: format!("{}{FUNCTION_NAME_SUFFIX}", name.name), ..name.clone() };
         let entry_name = self.resolve_new_name(&entry_name, Persistence::Permanent)?;
+        let dependencies = self.bind_called_functions(&entry_name, called_names.into_values())?;
         let replaced = self.snapshot.catalog.find_relation_in(&entry_name.schema, &entry_name.name);
         let replaced = replaced.filter(|entry| entry.is_function()).cloned();
         if let Some(replaced) = &replaced {
@@ -87,7 +96,7 @@ impl Session {
         } else if may_replace {
             self.check_catalog_is_complete(DdlKind::Relation)?;
         }
-        let (primary_key, checks, dependencies, changed_sources) = Default::default();
+        let (primary_key, checks, changed_sources) = Default::default();
         let columns = build_result_columns(&[ResultColumn::new("result", ColumnType::Text)], &[])?;
         let distribution = Distribution::Replicated;
         let definition = TableDefinition {
@@ -120,11 +129,69 @@ impl Session {
         );
         let context = self.build_query_context();
         let plan_call = move || {
-            context
-                .plan_query(&*parser::parse_statement_of_query(&call)?, &[], Vec::new())
-                .map(drop)
+            let call = parser::parse_statement_of_query(&call)?;
+            let bound = context.plan_query(&call, &[], Vec::new())?;
+            check_instant_literals(function, &bound.instant_literals)
         };
         self.node.run_planning(plan_call).await
+    }
+
+    /// Returns the dependencies of the new function `entry_name`: the functions that `called_names` mean now.
+    fn bind_called_functions(
+        &mut self,
+        entry_name: &RelationName,
+        called_names: impl Iterator<Item = TableName>,
+    ) -> SqlResult<BTreeMap<String, Vec<String>>> {
+        let (name_scope, mut dependencies) = (self.get_name_scope(), BTreeMap::new());
+        for name in called_names {
+            let entry = name_scope.find_function(&name);
+            let is_recursive = match entry {
+                Some(entry) => entry.sql_name == *entry_name,
+                None => {
+                    entry_name.name.strip_suffix(FUNCTION_NAME_SUFFIX) == Some(&name.name)
+                        && name.schema.as_ref().is_none_or(|schema| *schema == entry_name.schema)
+                }
+            };
+            if is_recursive {
+                return Err(SqlError::unsupported(format_args!("the recursive function {name}")));
+            }
+            let Some(entry) = entry else { continue };
+            if entry.is_temporary() && !entry_name.schema.starts_with(TEMPORARY_SCHEMA_PREFIX) {
+                return Err(SqlError::unsupported(format_args!(
+                    "the temporary function {name} in a permanent function"
+                )));
+            }
+            self.require_schema_usage(entry)?;
+            dependencies.insert(entry.name.clone(), list_column_names(entry));
+        }
+        Ok(dependencies)
+    }
+}
+
+/// Fails if a default or the `RETURN` body of `function` has one of `instant_literals` without an offset.
+/// PostgreSQL parses those in the time zone of the creation, and each call would use its own.
+fn check_instant_literals(
+    function: SqlFunction,
+    instant_literals: &HashSet<String>,
+) -> SqlResult<()> {
+    let defaults = function.parameters.iter().filter_map(|known| known.default.as_ref());
+    let body = match &function.body {
+        _ if function.has_string_body => None,
+        FunctionBody::Scalar(expression, _) => Some(expression.to_string()),
+        FunctionBody::Table(query, _) => Some(query.to_string()),
+    };
+    let text = defaults.map(ToString::to_string).chain(body).join(" ");
+    let zones = [TimeZone::UTC, TimeZone::Fixed(3600)];
+    let depends_on_zone = |literal: &&String| {
+        let parse_instant = |zone| parse_text_in_zone(ColumnType::TimestampTz, literal, zone).ok();
+        text.contains(*literal) && !zones.into_iter().map(parse_instant).all_equal()
+    };
+    match instant_literals.iter().find(depends_on_zone) {
+        Some(literal) => Err(SqlError::unsupported(format_args!(
+            "the TIMESTAMPTZ literal '{literal}' without an offset in a default or after RETURN"
+        ))
+        .with_hint("Add an offset, as in '2024-01-01 00:00+02'.")),
+        None => Ok(()),
     }
 }
 

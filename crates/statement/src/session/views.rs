@@ -91,6 +91,17 @@ impl Session {
             }),
             privilege_id: replaced.as_ref().map(|replaced| replaced.privilege_id),
         })?;
+        // The body of a function has more restrictions below a view. They must fail now, and not at every read.
+        if !bound.relations.body_relations.is_empty() {
+            let context = self.build_query_context();
+            let query = format!("SELECT 1 FROM {}", syntax::quote_relation_name(&view.sql_name));
+            let plan_read = move || {
+                context
+                    .plan_query(&*parser::parse_statement_of_query(&query)?, &[], Vec::new())
+                    .map(drop)
+            };
+            self.node.run_planning(plan_read).await?;
+        }
         replaced.map_or(Ok(()), |replaced| self.copy_comments(&replaced, &view, |_| true))
     }
 
@@ -180,7 +191,7 @@ pub(super) fn list_dependent_views(catalog: &Catalog, full_name: &str) -> Vec<Ar
     relations.filter(|relation| relation.view.as_ref().is_some_and(is_dependent)).cloned().collect()
 }
 
-fn list_column_names(table: &CatalogTable) -> Vec<String> {
+pub(super) fn list_column_names(table: &CatalogTable) -> Vec<String> {
     table
         .build_schema_without_dropped_columns()
         .columns

@@ -1,22 +1,32 @@
 //! Resolves the calls of [functions in the language SQL](crate::session::functions).
 //!
-//! As in PostgreSQL, a body finds its tables and functions when it is called, with the search path and
-//! the privileges of the session. Only the call itself is fixed in a view.
+//! A call in a view, a body or a default means the function that it has meant at their creation, so no
+//! session can replace it. As in PostgreSQL, a body finds its tables when it is called, with the search
+//! path and the privileges of the session.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, TableFactor, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, CatalogView, FUNCTION_NAME_SUFFIX};
-use rumordb_sql::FunctionBody;
+use rumordb_sql::{FunctionBody, SqlFunction};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use super::views::ViewExpander;
+use super::views::{Relations, ViewExpander};
 use crate::parser::parse_function;
 use crate::parser::syntax::{self, TableName};
 use crate::plan::NameScope;
+use crate::plan::names::TEMPORARY_SCHEMA_ALIAS;
+
+/// Marks the name in a call that is resolved to a function of the catalog. No SQL text has this span.
+/// The name itself must stay, because the binder tries the built-in function first.
+const RESOLVED_CALL_SPAN: Span = Span {
+    start: Location { line: u64::MAX, column: 0 },
+    end: Location { line: u64::MAX, column: 0 },
+};
 
 /// The functions that a call can mean.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,52 +48,101 @@ pub(super) fn retry_with_functions<T>(
     })
 }
 
-/// The names of the functions that a syntax tree calls, by their text.
-#[derive(Default)]
-struct CalledNames(BTreeMap<String, TableName>);
+/// Passes the name in each call to a closure.
+struct CallVisitor<F>(F);
 
-impl CalledNames {
-    fn add_name(&mut self, name: &ast::ObjectName) {
-        self.0.extend(syntax::get_table_name(name).map(|parsed| (name.to_string(), parsed)));
-    }
-}
-
-impl Visitor for CalledNames {
+impl<F: FnMut(&mut ast::ObjectName)> VisitorMut for CallVisitor<F> {
     type Break = ();
 
-    fn pre_visit_expr(&mut self, expression: &ast::Expr) -> ControlFlow<()> {
+    fn pre_visit_expr(&mut self, expression: &mut ast::Expr) -> ControlFlow<()> {
         if let ast::Expr::Function(call) = expression {
-            self.add_name(&call.name);
+            self.0(&mut call.name);
         }
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
         if let TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } =
             factor
         {
-            self.add_name(name);
+            self.0(name);
         }
         ControlFlow::Continue(())
     }
 }
 
-/// Returns the calls in `node`. Views that are expanded later have their own.
-fn list_called_names(node: &impl Visit) -> BTreeMap<String, TableName> {
-    let mut names = CalledNames::default();
-    let _ = node.visit(&mut names);
-    names.0
+/// A statement or a definition, before its views are expanded.
+pub(crate) trait Caller {
+    /// Passes the name in each call to `visit_name`.
+    fn visit_calls(&mut self, visit_name: impl FnMut(&mut ast::ObjectName));
+
+    /// Returns the called names by their text.
+    fn list_called_names(&mut self) -> BTreeMap<String, TableName> {
+        let mut names = BTreeMap::new();
+        self.visit_calls(|name| {
+            names.extend(syntax::get_table_name(name).map(|parsed| (name.to_string(), parsed)))
+        });
+        names
+    }
+}
+
+impl Caller for ast::Statement {
+    fn visit_calls(&mut self, visit_name: impl FnMut(&mut ast::ObjectName)) {
+        let _ = self.visit(&mut CallVisitor(visit_name));
+    }
+}
+
+impl Caller for ast::Query {
+    fn visit_calls(&mut self, visit_name: impl FnMut(&mut ast::ObjectName)) {
+        let _ = self.visit(&mut CallVisitor(visit_name));
+    }
+}
+
+impl Caller for SqlFunction {
+    fn visit_calls(&mut self, visit_name: impl FnMut(&mut ast::ObjectName)) {
+        let mut visitor = CallVisitor(visit_name);
+        for parameter in &mut self.parameters {
+            let _ = parameter.default.visit(&mut visitor);
+        }
+        let _ = match &mut self.body {
+            FunctionBody::Scalar(expression, _) => expression.visit(&mut visitor),
+            FunctionBody::Table(query, _) => query.visit(&mut visitor),
+        };
+    }
 }
 
 impl NameScope {
-    /// Returns the catalog entry of the function `name`.
+    /// Returns the catalog entry of the function `name`. Only a qualified name finds a temporary one.
     pub(crate) fn find_function(&self, name: &TableName) -> Option<&Arc<CatalogTable>> {
-        let name =
-            TableName { name: format!("{}{FUNCTION_NAME_SUFFIX}", name.name), ..name.clone() };
-        self.find_relation(&name).filter(|relation| relation.is_function())
+        let entry_name = format!("{}{FUNCTION_NAME_SUFFIX}", name.name);
+        self.list_candidate_schemas(name)
+            .filter_map(|schema| self.catalog.find_relation_in(schema, &entry_name))
+            .find(|entry| entry.is_function() && (name.schema.is_some() || !entry.is_temporary()))
     }
 
-    /// Returns the function that `name` has meant at the creation of `view`.
+    /// Returns whether a `FROM` item in `node` may call a function of the catalog, which can read any table.
+    pub(crate) fn calls_table_function(&self, node: &impl ast::Visit) -> bool {
+        struct CallSearch<'a>(&'a NameScope);
+        impl ast::Visitor for CallSearch<'_> {
+            type Break = ();
+
+            fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+                match factor {
+                    TableFactor::Table { name, args: Some(_), .. }
+                    | TableFactor::Function { name, .. }
+                        if syntax::get_table_name(name)
+                            .is_ok_and(|name| self.0.find_function(&name).is_some()) =>
+                    {
+                        ControlFlow::Break(())
+                    }
+                    _ => ControlFlow::Continue(()),
+                }
+            }
+        }
+        node.visit(&mut CallSearch(self)).is_break()
+    }
+
+    /// Returns the function that `name` has meant at the creation of `view`, which can be a function too.
     fn find_view_function(
         &self,
         view: &CatalogView,
@@ -94,32 +153,38 @@ impl NameScope {
         let mut functions = sources.filter(|source| {
             source.is_function()
                 && source.sql_name.name.strip_suffix(FUNCTION_NAME_SUFFIX) == Some(&name.name)
-                && name.schema.as_ref().is_none_or(|schema| *schema == source.sql_name.schema)
+                && match name.schema.as_deref() {
+                    None => !source.is_temporary(),
+                    Some(TEMPORARY_SCHEMA_ALIAS) => source.is_temporary(),
+                    Some(schema) => schema == source.sql_name.schema,
+                }
         });
         functions.by_ref().at_most_one().map_err(|_| build_ambiguity_error(name))
     }
 }
 
+impl Relations {
+    /// Returns the function to which the call with `name` is resolved. An equal name in another
+    /// definition of the same query does not count.
+    pub(super) fn find_function(&self, name: &ast::ObjectName) -> Option<&SqlFunction> {
+        name.0.last()?.as_ident().filter(|part| part.span == RESOLVED_CALL_SPAN)?;
+        Some(&self.functions.get(&name.to_string())?.1)
+    }
+}
+
 impl ViewExpander<'_> {
-    /// Resolves the functions that `node` calls, and returns their entries. It is the query of `view`, if any.
+    /// Resolves the calls in `caller`, and returns the entries of their functions. `view` holds `caller`,
+    /// unless that is the session's own statement.
     pub(super) fn resolve_calls(
         &mut self,
-        node: &impl Visit,
+        caller: &mut impl Caller,
         view: Option<&CatalogView>,
     ) -> SqlResult<Vec<Arc<CatalogTable>>> {
-        match self.functions {
-            FunctionScope::Builtin => Ok(Vec::new()),
-            FunctionScope::All => self.resolve_functions(list_called_names(node), view),
+        if self.functions == FunctionScope::Builtin {
+            return Ok(Vec::new());
         }
-    }
-
-    fn resolve_functions(
-        &mut self,
-        names: BTreeMap<String, TableName>,
-        view: Option<&CatalogView>,
-    ) -> SqlResult<Vec<Arc<CatalogTable>>> {
-        let (name_scope, mut entries) = (&self.context.name_scope, Vec::new());
-        for (text, name) in names {
+        let (name_scope, mut entries) = (&self.context.name_scope, BTreeMap::new());
+        for (text, name) in caller.list_called_names() {
             let entry = match view {
                 Some(view) => name_scope.find_view_function(view, &name)?,
                 None => name_scope.find_function(&name),
@@ -131,29 +196,25 @@ impl ViewExpander<'_> {
             };
             self.enter_definition(entry, definition)?;
             let mut function = parse_function(definition)?.1;
-            let mut inner_names = BTreeMap::new();
-            for default in function.parameters.iter().filter_map(|known| known.default.as_ref()) {
-                inner_names.extend(list_called_names(default));
+            self.resolve_calls(&mut function, entry.view.as_ref())?;
+            if let FunctionBody::Table(query, _) = &mut function.body {
+                self.resolve_body_tables(entry, query)?;
             }
-            match &mut function.body {
-                FunctionBody::Scalar(expression, _) => {
-                    inner_names.extend(list_called_names(expression))
-                }
-                FunctionBody::Table(query, _) => {
-                    inner_names.extend(list_called_names(query));
-                    self.resolve_body_tables(query)?;
-                }
-            }
-            let inner_entries = self.resolve_functions(inner_names, None)?;
-            self.relations.body_relations.extend(inner_entries);
             self.open_views.pop();
-            let previous = self.relations.functions.insert(text, (entry.clone(), function));
+            let previous = self.relations.functions.insert(text.clone(), (entry.clone(), function));
             if previous.is_some_and(|previous| previous.0.name != entry.name) {
                 return Err(build_ambiguity_error(&name));
             }
-            entries.push(entry.clone());
+            entries.insert(text, entry.clone());
         }
-        Ok(entries)
+        caller.visit_calls(|name| {
+            if entries.contains_key(&name.to_string())
+                && let Some(ast::ObjectNamePart::Identifier(part)) = name.0.last_mut()
+            {
+                part.span = RESOLVED_CALL_SPAN;
+            }
+        });
+        Ok(entries.into_values().collect())
     }
 }
 

@@ -34,6 +34,7 @@ use rumordb_sql::{Parameter, ResultColumn, TableResolver, TimeZone, convert_erro
 use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema, Value};
 
 pub use self::changes::{ChangeScan, bind_current_cut, calls_current_cut};
+pub(crate) use self::functions::Caller;
 use self::functions::{FunctionScope, retry_with_functions};
 use self::set_config::{
     extract_setting_changes, extract_setting_query, is_set_config_call,
@@ -354,7 +355,7 @@ impl TableResolver for Resolver<'_> {
     }
 
     fn find_function(&self, name: &ast::ObjectName) -> Option<&rumordb_sql::SqlFunction> {
-        Some(&self.relations.functions.get(&name.to_string())?.1)
+        self.relations.find_function(name)
     }
 
     fn is_describing(&self) -> bool {

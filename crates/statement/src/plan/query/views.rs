@@ -45,7 +45,7 @@ pub struct Relations {
     pub system_reads: Vec<(SystemTable, Principal)>,
     /// The scans of the calls of `rumordb.changes`.
     pub change_scans: Vec<super::ChangeScan>,
-    /// The tables, views and functions that the body of a function names.
+    /// The tables and views that the body of a function names.
     pub body_relations: Vec<Arc<CatalogTable>>,
     /// The functions at any depth, by the text of their names in the calls.
     pub(super) functions: BTreeMap<String, (Arc<CatalogTable>, SqlFunction)>,
@@ -253,15 +253,40 @@ impl ViewExpander<'_> {
                 && system_reads[system_read_count..].iter().all(|(table, _)| table.is_public())
     }
 
-    /// Resolves the tables in the body of a function as those of the session's own query.
-    pub(super) fn resolve_body_tables(&mut self, query: &mut ast::Query) -> SqlResult<()> {
+    /// Resolves the tables in `query`, the body of `function`, as those of the session's own query.
+    ///
+    /// Below a view with its owner's privileges, the search path and the temporary tables of the reader
+    /// must not choose a table, because its rows can decide what the view shows.
+    pub(super) fn resolve_body_tables(
+        &mut self,
+        function: &CatalogTable,
+        query: &mut ast::Query,
+    ) -> SqlResult<()> {
         let QueryContext { name_scope, principal, .. } = self.context;
+        let catalog = &name_scope.catalog;
+        let is_in_owner_view = (self.open_views.iter())
+            .filter_map(|name| catalog.find_relation(name)?.view.as_ref())
+            .any(|view| view.has_owner_privileges);
         visit_table_references(query, |factor, name| {
             let Some(relation) = name_scope.find_relation(&name) else {
                 self.record_system_read(&name, principal);
                 let schemas = &name_scope.search_path.schemas;
                 return resolve_builtin_table(factor, &name, schemas, name_scope.builtin_catalog);
             };
+            let is_independent_of_session = match name.schema {
+                Some(_) => !relation.is_temporary() || function.is_temporary(),
+                None => [function.sql_name.schema.as_str(), PUBLIC_SCHEMA]
+                    .iter()
+                    .find_map(|schema| catalog.find_relation_in(schema, &name.name))
+                    .is_some_and(|expected| expected.name == relation.name),
+            };
+            if is_in_owner_view && !is_independent_of_session {
+                return Err(SqlError::unsupported(format_args!(
+                    "a view of the function {}, whose table \"{name}\" depends on the session,",
+                    function.name
+                ))
+                .with_hint("Qualify the table with its schema in the body of the function."));
+            }
             self.relations.body_relations.push(relation.clone());
             self.resolve_relation(factor, &name, relation, None, principal)
         })
@@ -299,7 +324,7 @@ impl ViewExpander<'_> {
     ) -> SqlResult<Box<ast::Query>> {
         self.enter_definition(relation, &view.query.text)?;
         let mut query = parser::parse_query(&view.query.text)?;
-        self.resolve_calls(&query, Some(view))?;
+        self.resolve_calls(&mut *query, Some(view))?;
         let catalog = &self.context.name_scope.catalog;
         visit_table_references(&mut query, |factor, name| {
             let full_name = format_dependency_name(&name);
