@@ -45,3 +45,11 @@ Their gains are shares of the profile, and were not timed alone.
 - The coordinator runs on the threads of the query connections, the lease of a query on those that receive its task, and a small result is encoded by its session.
 - A fused scan yields after a millisecond, and not after each segment. Each yield woke another thread.
 - A selective stage has no second partial aggregate, and a task copies no list of functions.
+
+## What is not measured
+
+The rate on a quiet machine is unknown, so no gain is claimed. At 500 offered queries a second on the saturated machine, where the nodes got only 7 to 9 cores, one run
+of each build had a median of 11.2 s before and 6.8 s after, and all 5,000 answers were exact. `benchmarks/measure_dashboards.py` measures the cold and the warm mix, and
+`benchmarks/compare_dashboards.py` the rates of DuckDB and ClickHouse.
+
+A selective query still causes about 70 context switches on its four nodes, and takes 7 to 16 CPU ms. The aims of 0.5 ms at the coordinator and 0.2 ms on a node are missed.

@@ -29,3 +29,8 @@ the whole pool, because any lower one would fail queries that work today.
 
 Each attribute of a role is a register in the catalog, as the password is. A limit for the whole cluster would need a question to every node at each login, and would refuse a till
 during a network partition, so it counts for each node. Backups have format 3, because an earlier release would restore a role without its limits.
+
+## Measurement
+
+One run of `benchmarks/measure_dashboards.py` on a busy machine, with 3 nodes, 6e6 sales and only 120 queries in each phase: the mix had a median of 10.7 ms and a p99 of
+19.7 ms alone, and 15.0 and 38.7 ms beside a runaway join that used ten cores. It has not been measured on a quiet machine or on twelve nodes.
