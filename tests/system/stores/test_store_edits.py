@@ -370,7 +370,6 @@ def test_receipt_row_is_replaced_so_that_an_erasure_reclaims_it(start_cluster, a
     assert fetch_rows(office, "SELECT DISTINCT table_name FROM system.conflicts") == [("stock",)]
 
 
-@pytest.mark.xfail(reason="the store rounds the amount to REAL before it adds it", strict=True)
 def test_increment_of_a_real_column_is_rounded_once(start_cluster, add_store):
     setup = (
         "CREATE TABLE weights (id int PRIMARY KEY, weight real)",

@@ -60,6 +60,7 @@ impl TextAction<String> {
             (Value::Integer(_), _) => ColumnType::BigInt,
             (_, ColumnType::BigInt) => build_widest_numeric(0),
             (_, ColumnType::Numeric { scale, .. }) => build_widest_numeric(scale),
+            (_, ColumnType::Real) => ColumnType::DoublePrecision,
             _ => column_type,
         };
         let operand = (*operand != Value::Null).then(|| format_value(operand_type, operand));
@@ -104,7 +105,8 @@ impl TextAction<&str> {
     }
 }
 
-/// Returns the amount `text` of an increment of a column of `column_type`. It can exceed that type.
+/// Returns the amount `text` of an increment of a column of `column_type`. It can exceed the range or
+/// the precision of that type.
 fn parse_amount(column_type: ColumnType, text: Option<&str>) -> SqlResult<Value> {
     use ColumnType::*;
     match (column_type, text) {
@@ -113,9 +115,8 @@ fn parse_amount(column_type: ColumnType, text: Option<&str>) -> SqlResult<Value>
         }
         (SmallInt | Integer | BigInt, _) => parse_value(BigInt, text),
         (Numeric { scale, .. }, _) => parse_value(build_widest_numeric(scale), text),
-        (UnconstrainedNumeric | Real | DoublePrecision | Interval, _) => {
-            parse_value(column_type, text)
-        }
+        (Real | DoublePrecision, _) => parse_value(DoublePrecision, text),
+        (UnconstrainedNumeric | Interval, _) => parse_value(column_type, text),
         _ => {
             let message = format!("a column of type {column_type} cannot be incremented");
             Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
@@ -148,6 +149,8 @@ mod tests {
             (ColumnType::BigInt, Value::Decimal(i128::from(i64::MAX) + 5)),
             (numeric, Value::Decimal(1998)),
             (ColumnType::DoublePrecision, 0.1.into()),
+            (ColumnType::Real, 2.675.into()),
+            (ColumnType::Real, f64::from(0.1_f32).into()),
             (ColumnType::Integer, Value::Null),
         ] {
             let action = AssignmentAction::Increment(amount);
