@@ -38,6 +38,22 @@ Three things failed in the first system test:
   Dropping the dependency was no option: a deletion would find no row, and be lost.
 - `ALTER TABLE` and `VACUUM FULL` give the rows of a table without a primary key new hidden keys, so an offline `DELETE` found nothing and vanished. A store now refuses to edit such a table, as PostgreSQL's logical replication does.
 
+## Writes that a later copy hides
+
+A test of region cuts lost 2 of 1,812 overwrites without a conflict. The replay order was: the first copy of a `SET` at a cut-off gateway, the head office's `SET`, the skipped second copy,
+and another `SET`. The last had the head office's commit in its cut, but had read the store's value on top of it. I had assumed that a cut determines what its reader saw of the final order.
+That does not hold once a transaction can move to an earlier position. The model shared the assumption.
+
+| option | result |
+| --- | --- |
+| The store omits hidden commits from its read cut | Not built. A client of the cluster that reads the second copy loses the write too. |
+| The skipped copy lists what it would have overwritten | Not built. It lists a value that is still in the row. It also misses a store whose cut gets the concurrent write before the only copy. |
+| A write is unseen by each reader that lacks a first copy which precedes it | Not built. Each update of the head office during a partition would list the one before. |
+| **The same, only for that store, or for all readers once a second copy follows the write** | Chosen. It changes no row. It does not compare columns, so it can list a value that was read. |
+
+The model now computes the order in which each transaction has read the others. It also has short histories on one key, because it compares counts, and false conflicts can outnumber a missing one.
+The rule needs a first copy. It misses a write that a pending edit hides if the gateway then rejects that edit, or if its commit becomes void while a later one survives.
+
 ## Erasure
 
 A deletion erases the writes that precede it. The second copy of a deletion is skipped, and can follow the store's next insert of that key, which it would erase.

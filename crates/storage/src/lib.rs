@@ -34,6 +34,7 @@ mod external_sort;
 mod files;
 #[cfg(test)]
 mod fuzz_tests;
+mod hidden_writes;
 mod ingest;
 mod keys;
 mod late_writes;

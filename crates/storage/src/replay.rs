@@ -4,6 +4,7 @@
 //! column remembers the commits that contributed to its value. Whatever an operation overwrites
 //! without having seen all of those, and any operation that cannot apply, is a conflict.
 
+use itertools::Itertools;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, ConflictRule, ExclusiveTable, HybridTimestamp, MetadataField,
     MetadataTag, OriginId, TableSchema, UpsertBranch, Value,
@@ -224,11 +225,20 @@ impl KeyState {
 
     /// Records that `commit`, which precedes other operations, may have contributed to the columns
     /// of `assignments`. Later operations then report at least their true conflicts.
-    pub fn add_late_writer(&mut self, commit: CommitId, assignments: &[Assignment]) {
+    pub fn add_late_writer(&mut self, commit: &CommitHeader, assignments: &[Assignment]) {
         for Assignment { column, .. } in assignments {
             let writers = find_writers(&mut self.column_writers, self.inserter, *column);
-            add_commit(writers, commit, |&writer| writer);
+            self.stamps.iter_mut().for_each(|stamps| stamps.add_writer(commit, writers));
+            add_commit(writers, commit.id, |&writer| writer);
         }
+        self.prune_hidden_writes();
+    }
+
+    /// Discards what the stamps record of the commits that are no longer writers.
+    fn prune_hidden_writes(&mut self) {
+        let Some(mut stamps) = self.stamps.take() else { return };
+        stamps.hidden_writes.retain_writers(|commit| self.list_writers().contains(&commit));
+        self.stamps = Some(stamps);
     }
 
     /// Bounds the size of the state, with the same effect. Every origin may increment a counter.
@@ -370,6 +380,8 @@ impl KeyState {
         (self.row_change, self.inserter) = (Some(RowChange::Replaced), Some(commit.id));
         self.column_writers.clear();
         self.resends.clear();
+        self.stamps.iter_mut().for_each(|stamps| stamps.add_writer(commit, &[]));
+        self.prune_hidden_writes();
     }
 
     /// Removes the row, for a deletion or for the change of its key to `new_key`.
@@ -384,7 +396,7 @@ impl KeyState {
             Some(row) => {
                 self.key_change = None;
                 let mut losers = Vec::from_iter(self.list_writers().copied());
-                losers.retain(|&writer| !has_seen(commit, &self.stamps, writer));
+                losers.retain(|&writer| !has_seen_value(commit, &self.stamps, writer));
                 for column in schema.columns.iter().map(|column| column.id) {
                     losers.extend(self.get_writers(column).iter().filter(|&&writer| {
                         follows_earlier_read(writer, commit, (schema, &row), Some(column))
@@ -453,10 +465,14 @@ impl KeyState {
                 if let Some(replaced) = rule.find_replaced_increment(key, assignment.column) {
                     writers.retain(|&writer| writer != replaced);
                 }
-                self.stamps.iter().for_each(|stamps| stamps.merge_writers(commit.id, writers));
+                if let Some(stamps) = &mut self.stamps {
+                    stamps.add_writer(commit, writers);
+                    stamps.merge_writers(commit.id, writers);
+                }
             } else {
+                self.stamps.iter_mut().for_each(|stamps| stamps.add_writer(commit, &[]));
                 writers.retain(|&writer| {
-                    !has_seen(commit, &self.stamps, writer)
+                    !has_seen_value(commit, &self.stamps, writer)
                         || follows_earlier_read(
                             writer,
                             commit,
@@ -478,6 +494,7 @@ impl KeyState {
                 (row[index], self.row_change) = (value, Some(RowChange::Modified));
             }
         }
+        self.prune_hidden_writes();
         let is_exclusive = || {
             commit.dependencies.rule.get_field().is_some_and(|ExclusiveTable(id)| id == schema.id)
         };
@@ -567,6 +584,16 @@ fn follows_earlier_read(
 fn has_seen(commit: &CommitHeader, stamps: &Option<Box<KeyStamps>>, other: CommitId) -> bool {
     commit.has_seen(other)
         || stamps.as_ref().is_some_and(|stamps| stamps.has_seen_at_store(commit.id, other))
+}
+
+/// Returns whether that operation has seen `writer`, and no [store's transaction](crate::hidden_writes) has hidden its value.
+fn has_seen_value(
+    commit: &CommitHeader,
+    stamps: &Option<Box<KeyStamps>>,
+    writer: CommitId,
+) -> bool {
+    has_seen(commit, stamps, writer)
+        && !stamps.as_ref().is_some_and(|stamps| stamps.is_hidden(commit, writer))
 }
 
 pub(crate) fn list_values(row: &Row) -> ColumnValues {

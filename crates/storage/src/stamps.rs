@@ -9,7 +9,8 @@ use std::sync::Arc;
 use rumordb_types::{CommitId, Stamp, StoreBoot, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::operation::Row;
+use crate::hidden_writes::HiddenWrites;
+use crate::operation::{CommitHeader, Row};
 
 /// The stamps of a key after a prefix of its operations.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub(crate) struct KeyStamps {
     boots: BTreeMap<StoreBoot, AppliedSequences>,
     /// The stamped commits that the key's state names, each with its last applied transaction.
     commits: BTreeMap<CommitId, (StoreBoot, u64)>,
+    pub hidden_writes: HiddenWrites,
     /// All operations of a commit on a key are resolved together, so this need not be stored.
     #[serde(skip)]
     current: Option<CurrentStamp>,
@@ -56,7 +58,24 @@ impl KeyStamps {
         let is_repeated = !self.boots.entry(stamp.boot).or_default().add_stamp(stamp);
         self.commits.retain(|other, _| named_commits.contains(other));
         self.commits.extend((!is_repeated).then_some((commit, (stamp.boot, stamp.sequence))));
+        self.hidden_writes.add_stamp(commit, stamp, is_repeated);
         self.current = Some(CurrentStamp { commit, stamp: stamp.clone(), is_repeated });
+    }
+
+    /// Records that the next operation of `commit` writes a value. It adds to that of `previous_writers`.
+    pub fn add_writer(&mut self, commit: &CommitHeader, previous_writers: &[CommitId]) {
+        let current = self.current.as_ref().filter(|current| current.commit == commit.id);
+        self.hidden_writes.add_writer(
+            commit,
+            current.map(|current| &*current.stamp),
+            previous_writers,
+        );
+    }
+
+    /// Returns whether a store's transaction may have hidden `writer` from the next operation of `commit`.
+    pub fn is_hidden(&self, commit: &CommitHeader, writer: CommitId) -> bool {
+        let stamp = self.get_current(commit.id).map(|current| &*current.stamp);
+        self.hidden_writes.is_hidden(commit, stamp, writer)
     }
 
     /// Returns whether the next operation of `commit` belongs to a second copy of its transaction.

@@ -160,7 +160,7 @@ impl KeySummary {
         } else {
             let row = self.state.row.as_mut()?;
             let has_overwrite = self.order.insert_update(schema, position, assignments, row)?;
-            self.state.add_late_writer(provenance.commit.id, assignments);
+            self.state.add_late_writer(&provenance.commit, assignments);
             self.stored_row = None;
             has_overwrite
         };

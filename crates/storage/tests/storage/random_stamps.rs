@@ -28,6 +28,9 @@ struct Scenario {
     /// Whether a commit can lack earlier entries of its boot, as if those were void.
     has_gaps: bool,
     has_erasures: bool,
+    /// Whether the history is short and mostly overwrites one value, and stores often get a new cut. In the others,
+    /// the false conflicts of a key outnumber a missing one.
+    has_contention: bool,
 }
 
 struct Transaction {
@@ -67,7 +70,8 @@ struct History {
 #[derive(Default)]
 struct Outcome {
     rows: BTreeMap<i64, Row>,
-    /// The key and the kind of each write that overwrites a transaction which it has not read in any copy.
+    /// The key and the kind of each write that overwrites a transaction which it has not read in any
+    /// copy, or whose value another one has hidden.
     required_conflicts: Vec<(i64, String)>,
 }
 
@@ -77,13 +81,17 @@ impl History {
         let schema = build_schema(build_definition("t"));
         let mut history = Self { schema, transactions: Vec::new(), commits: Vec::new(), views };
         let mut stores = vec![Store::default(); scenario.store_count as usize];
-        for step in 1..120 {
+        for step in 1..if scenario.has_contention { 30 } else { 120 } {
             let (store_id, gateway) = (
                 random.random_range(0..scenario.store_count),
                 random.random_range(0..GATEWAY_COUNT),
             );
             let store = &mut stores[store_id as usize];
-            match random.random_range(0..20) {
+            let event = match scenario.has_contention {
+                true => *[0, 0, 8, 8, 8, 15, 15, 16, 19, 19].choose(random).unwrap(),
+                false => random.random_range(0..20),
+            };
+            match event {
                 0..8 => history.add_store_transaction(store_id, store, scenario, random),
                 8..15 => history.forward_entries(store, gateway, scenario, random),
                 15 => store.cut.join(&history.views[gateway as usize]),
@@ -100,7 +108,7 @@ impl History {
                 }
                 _ if scenario.has_concurrency => {
                     let (operations, local_reads) =
-                        (history.generate_operations(random), BTreeSet::new());
+                        (history.generate_operations(scenario, random), BTreeSet::new());
                     let read_cut = history.views[gateway as usize].clone();
                     history.transactions.push(Transaction {
                         stamp: None,
@@ -116,17 +124,22 @@ impl History {
         history
     }
 
-    fn generate_operations(&self, random: &mut StdRng) -> Vec<Operation> {
+    fn generate_operations(&self, scenario: Scenario, random: &mut StdRng) -> Vec<Operation> {
         let note = format!("note {}", self.transactions.len());
         let assign = |index: usize, action| {
             vec![Assignment { column: self.schema.columns[index].id, action }]
         };
         let generate_operation = |_| {
             let (id, amount) = (random.random_range(0..KEY_COUNT), random.random_range(1..100));
+            let id = if scenario.has_contention { 0 } else { id };
             let (key, row) = (vec![Value::Integer(id)], build_row(id, amount, &note));
             let increment = assign(QUANTITY, AssignmentAction::Increment(Value::Integer(amount)));
             let set = |index: usize| assign(index, AssignmentAction::Set(row[index].clone()));
-            match random.random_range(0..12) {
+            let kind = match scenario.has_contention {
+                true => *[0, 0, 2, 4, 4, 4, 4, 5].choose(random).unwrap(),
+                false => random.random_range(0..12),
+            };
+            match kind {
                 0..2 => Operation::InsertNew { row },
                 2 => Operation::Delete { key },
                 3 => Operation::Update { key, assignments: set(NOTE) },
@@ -169,7 +182,7 @@ impl History {
         };
         self.transactions.push(Transaction {
             stamp: Some(stamp),
-            operations: self.generate_operations(random),
+            operations: self.generate_operations(scenario, random),
             local_reads: store.outbox[..read_sequence as usize].iter().copied().collect(),
             read_cut: store.cut.clone(),
         });
@@ -252,28 +265,73 @@ impl History {
         copies.any(|copy| cut.contains_commit(copy.commit.id))
     }
 
+    fn list_commits(&self, cut: &VersionVector) -> impl Iterator<Item = &ModelCommit> {
+        let commits = self.commits.iter().filter(|held| cut.contains_commit(held.commit.id));
+        commits.sorted_by_key(|held| (held.commit.timestamp, held.commit.id))
+    }
+
+    /// Returns whether `reader` has read an `applied` transaction after `writer` that replaces `column` of the row `id`
+    /// without having read `writer`. `reader` has read the first copies in its cut, and then the other transactions of its store.
+    fn is_hidden(
+        &self,
+        reader: &Transaction,
+        writer: usize,
+        (id, column): (i64, usize),
+        applied: &BTreeSet<usize>,
+    ) -> bool {
+        let replaces_column = |operation: &Operation| {
+            operation.iter_key(&self.schema).eq([&Value::Integer(id)])
+                && match operation {
+                    Operation::Update { assignments, .. } => {
+                        assignments[0].column == self.schema.columns[column].id
+                            && !assignments[0].action.is_increment()
+                    }
+                    _ => matches!(operation, Operation::Delete { .. }),
+                }
+        };
+        // Only a gap puts a transaction after a later one of its store.
+        let precedes_writer = |other: &Transaction| {
+            let stamps = self.transactions[writer].stamp.as_ref().zip(other.stamp.as_ref());
+            stamps
+                .is_some_and(|(stamp, other)| stamp.follows_transaction(other.boot, other.sequence))
+        };
+        let copies = self.list_commits(&reader.read_cut).flat_map(|held| &held.transactions);
+        let read_order = copies.chain(&reader.local_reads).unique();
+        let later = read_order.skip_while(|&&index| index != writer).skip(1);
+        later
+            .filter(|index| applied.contains(index))
+            .map(|&index| &self.transactions[index])
+            .filter(|other| !other.local_reads.contains(&writer))
+            .any(|other| !precedes_writer(other) && other.operations.iter().any(replaces_column))
+    }
+
     fn replay_model(&self, cut: &VersionVector) -> Outcome {
         let (mut outcome, mut applied) = (Outcome::default(), BTreeSet::new());
         // The transactions that contributed to each key and column.
         let mut writers = BTreeMap::<(i64, usize), Vec<usize>>::new();
-        let commits = self.commits.iter().filter(|held| cut.contains_commit(held.commit.id));
-        for held in commits.sorted_by_key(|held| (held.commit.timestamp, held.commit.id)) {
+        for held in self.list_commits(cut) {
             for &index in &held.transactions {
                 if !applied.insert(index) {
                     continue;
                 }
                 let transaction = &self.transactions[index];
-                let is_unseen = |writer: &usize| {
-                    !held.transactions.contains(writer)
-                        && !transaction.local_reads.contains(writer)
-                        && !self.has_copy(&transaction.read_cut, *writer)
+                let is_unseen = |writer: usize, cell| {
+                    !held.transactions.contains(&writer)
+                        && (!transaction.local_reads.contains(&writer)
+                            && !self.has_copy(&transaction.read_cut, writer)
+                            || self.is_hidden(transaction, writer, cell, &applied))
                 };
                 for operation in &transaction.operations {
                     let Some(&Value::Integer(id)) = operation.iter_key(&self.schema).next() else {
                         unreachable!()
                     };
-                    let mut take_writers =
-                        |column| writers.remove(&(id, column)).unwrap_or_default();
+                    let mut remove_writers = |column| {
+                        let removed = writers.remove(&(id, column)).unwrap_or_default();
+                        removed
+                            .into_iter()
+                            .filter(|&writer| is_unseen(writer, (id, column)))
+                            .count()
+                    };
                     match (operation, outcome.rows.get_mut(&id)) {
                         (Operation::InsertNew { row } | Operation::Upsert { row, .. }, None) => {
                             outcome.rows.insert(id, row.clone());
@@ -281,7 +339,7 @@ impl History {
                                 .extend([QUANTITY, NOTE].map(|column| ((id, column), vec![index])));
                         }
                         (Operation::Delete { .. }, _) => {
-                            if [QUANTITY, NOTE].map(take_writers).concat().iter().any(is_unseen) {
+                            if [QUANTITY, NOTE].map(remove_writers) != [0, 0] {
                                 outcome.required_conflicts.push((id, "concurrent_delete".into()));
                             }
                             outcome.rows.remove(&id);
@@ -293,8 +351,7 @@ impl History {
                         ) => {
                             let Assignment { column, action } = &assignments[0];
                             let column = self.schema.find_column_by_id(*column).unwrap();
-                            if !action.is_increment() && take_writers(column).iter().any(is_unseen)
-                            {
+                            if !action.is_increment() && remove_writers(column) > 0 {
                                 outcome.required_conflicts.push((id, "concurrent_update".into()));
                             }
                             row[column] = action
@@ -346,7 +403,7 @@ fn check_conflicts(node: &Node, outcome: &Outcome, scenario: Scenario) {
 }
 
 fn run_scenario(scenario: Scenario) {
-    for seed in list_seeds(120) {
+    for seed in list_seeds(if scenario.has_contention { 600 } else { 120 }) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let history = History::generate(scenario, random);
@@ -384,6 +441,7 @@ fn run_scenario(scenario: Scenario) {
                     }
                 }
                 _ if scenario.has_erasures => {}
+                _ if scenario.has_contention => check_conflicts(&node, &outcome, scenario),
                 3..8 => check_conflicts(&node, &outcome, scenario),
                 _ => {
                     let (cut, expected_rows) = cuts.choose(random).unwrap();
@@ -400,8 +458,13 @@ fn run_scenario(scenario: Scenario) {
     }
 }
 
-const CONCURRENT_STORES: Scenario =
-    Scenario { store_count: 2, has_concurrency: true, has_gaps: false, has_erasures: false };
+const CONCURRENT_STORES: Scenario = Scenario {
+    store_count: 2,
+    has_concurrency: true,
+    has_gaps: false,
+    has_erasures: false,
+    has_contention: false,
+};
 
 #[test]
 fn each_transaction_applies_once_and_lists_what_it_overwrites() {
@@ -411,6 +474,12 @@ fn each_transaction_applies_once_and_lists_what_it_overwrites() {
 #[test]
 fn transaction_that_follows_later_ones_applies() {
     run_scenario(Scenario { has_gaps: true, ..CONCURRENT_STORES });
+}
+
+#[test]
+fn write_that_a_later_copy_has_hidden_is_listed() {
+    run_scenario(Scenario { store_count: 1, has_contention: true, ..CONCURRENT_STORES });
+    run_scenario(Scenario { has_contention: true, ..CONCURRENT_STORES });
 }
 
 #[test]
