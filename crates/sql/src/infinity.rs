@@ -55,3 +55,19 @@ pub(crate) fn replace_infinities(timestamps: &ArrayRef) -> SqlResult<ArrayRef> {
         timestamps.as_primitive::<TimestampMicrosecondType>().try_unary(convert)?;
     Ok(Arc::new(keys.with_data_type(timestamps.data_type().clone())))
 }
+
+/// Like [`replace_infinities`], for a frame whose offset can exclude the current key. An offset leaves
+/// an infinity unchanged, so its peers are in every frame, and no finite replacement has that property.
+pub(crate) fn refuse_infinities(timestamps: &ArrayRef) -> SqlResult<ArrayRef> {
+    if timestamps
+        .as_primitive::<TimestampMicrosecondType>()
+        .iter()
+        .flatten()
+        .any(is_infinite_timestamp)
+    {
+        return Err(SqlError::unsupported(
+            "an infinite sort key in a RANGE frame that starts at FOLLOWING or ends at PRECEDING",
+        ));
+    }
+    replace_infinities(timestamps)
+}

@@ -76,6 +76,26 @@ def test_infinite_frame_offset_includes_an_infinite_key(sales_connection):
         sales_connection.execute(query.format("RANGE 'NaN' PRECEDING"))
 
 
+@pytest.mark.parametrize("key_type", ["date", "timestamp", "timestamptz"])
+@pytest.mark.parametrize("infinity", ["infinity", "-infinity"])
+def test_infinite_time_is_refused_only_if_an_offset_would_exclude_its_peers(
+    sales_connection, key_type, infinity
+):
+    def fetch_counts(frame, last_key):
+        query = f"""SELECT count(*) OVER (ORDER BY t RANGE BETWEEN {frame})
+            FROM (VALUES (1, {key_type} '2026-01-01'), (2, '{last_key}')) v (id, t) ORDER BY id"""
+        return [row[0] for row in fetch_rows(sales_connection, query)]
+
+    assert fetch_counts("'1 day' PRECEDING AND '1 day' FOLLOWING", infinity) == [1, 1]
+    for frame, finite_counts in [
+        ("'1 day' FOLLOWING AND UNBOUNDED FOLLOWING", [1, 0]),
+        ("'1 day' PRECEDING AND '1 day' PRECEDING", [0, 1]),
+    ]:
+        assert fetch_counts(frame, "2026-01-02") == finite_counts
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            fetch_counts(frame, infinity)
+
+
 @REFERENCE_COUNTS
 def test_row_number_accepts_an_array_column(tags_connection, reference_count):
     body = """SELECT tag_array, row_number() OVER (ORDER BY id)

@@ -47,7 +47,9 @@ impl Binder<'_> {
         let offsets = self.bind_expressions(start_offset.into_iter().chain(end_offset), scope)?;
         let offsets = match (frame.units, keys) {
             (WindowFrameUnits::Range, [key]) if !offsets.is_empty() => {
-                self.align_range(key, offsets)?
+                let may_exclude_peers =
+                    matches!(bounds, [Bound::Following(_), _] | [_, Bound::Preceding(_)]);
+                self.align_range(key, offsets, may_exclude_peers)?
             }
             (WindowFrameUnits::Range, _) if !offsets.is_empty() => {
                 return fail(
@@ -112,10 +114,15 @@ impl Binder<'_> {
     }
 
     /// Converts `key` and `offsets` to types whose sum cannot overflow. On overflow, DataFusion
-    /// extends the frame over the NULL keys.
-    fn align_range(&self, key: &mut Typed, offsets: Vec<Typed>) -> Result<Vec<Expr>> {
+    /// extends the frame over the NULL keys. With `may_exclude_peers`, both bounds are on one side of the current key.
+    fn align_range(
+        &self,
+        key: &mut Typed,
+        offsets: Vec<Typed>,
+        may_exclude_peers: bool,
+    ) -> Result<Vec<Expr>> {
         if key.sql_type.to_arrow().is_temporal() {
-            return self.align_temporal_range(key, offsets);
+            return self.align_temporal_range(key, offsets, may_exclude_peers);
         }
         if !key.sql_type.to_arrow().is_numeric() {
             return build_unsupported_error(format_args!(
@@ -137,7 +144,12 @@ impl Binder<'_> {
         self.convert_values(offsets, target)
     }
 
-    fn align_temporal_range(&self, key: &mut Typed, offsets: Vec<Typed>) -> Result<Vec<Expr>> {
+    fn align_temporal_range(
+        &self,
+        key: &mut Typed,
+        offsets: Vec<Typed>,
+        may_exclude_peers: bool,
+    ) -> Result<Vec<Expr>> {
         if offsets.iter().any(|offset| !matches!(offset.sql_type, INTERVAL | SqlType::Unknown)) {
             return build_unsupported_error(format_args!(
                 "RANGE over the type {} with an offset that is not an interval",
@@ -145,12 +157,13 @@ impl Binder<'_> {
             ));
         }
         let mut offsets = self.convert_values(offsets, INTERVAL)?;
+        let key_function = if may_exclude_peers { "finite_range_key" } else { "range_key" };
         match key.sql_type.to_column_type() {
             Date | Timestamp => {
                 *key = self
-                    .call_builtin("range_key", vec![self.convert_value(key.clone(), TIMESTAMP)?])?
+                    .call_builtin(key_function, vec![self.convert_value(key.clone(), TIMESTAMP)?])?
             }
-            TimestampTz => *key = self.call_builtin("range_key", vec![key.clone()])?,
+            TimestampTz => *key = self.call_builtin(key_function, vec![key.clone()])?,
             Time => {
                 *key = self.cast_value(key.clone(), Interval)?;
                 // As in `time + interval`, the days and months of an offset have no effect.

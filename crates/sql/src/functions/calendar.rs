@@ -5,7 +5,8 @@ use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::builtin::{Arguments, declare_builtins};
 use crate::infinity::{
-    INFINITE_TIMESTAMP, is_infinite_date, is_infinite_timestamp, replace_infinities,
+    INFINITE_TIMESTAMP, is_infinite_date, is_infinite_timestamp, refuse_infinities,
+    replace_infinities,
 };
 use crate::text::datetime::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND};
 
@@ -28,6 +29,8 @@ declare_builtins! {
     now() -> TimestampTz = DataFusion("now");
     range_key(Timestamp) -> Timestamp = Arrays(|arrays| replace_infinities(&arrays[0]));
     range_key(TimestampTz) -> TimestampTz = Arrays(|arrays| replace_infinities(&arrays[0]));
+    finite_range_key(Timestamp) -> Timestamp = Arrays(|arrays| refuse_infinities(&arrays[0]));
+    finite_range_key(TimestampTz) -> TimestampTz = Arrays(|arrays| refuse_infinities(&arrays[0]));
     round_time(Time, BigInt) -> Time = Rows(|row| round_time(row, 0));
     round_time(Timestamp, BigInt) -> Timestamp = Rows(|row| round_time(row, YEAR_2000));
     round_time(TimestampTz, BigInt) -> TimestampTz = Rows(|row| round_time(row, YEAR_2000));
