@@ -16,6 +16,7 @@ use super::upserts::{UpsertHistory, find_ignored_assignments};
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::conflicts::altered_columns::AlteredColumns;
 use crate::encoding::hash_to_integer;
+use crate::erasure::ErasureScope;
 use crate::expiry::{ExpiryState, KeyExpiries};
 use crate::keys::{
     BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE, RowAddress, StoredOperation, visit_histories,
@@ -25,7 +26,7 @@ use crate::lookup::compute_summaries;
 use crate::operation::{Action, Key, measure_heap_size};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
 use crate::replica::{Replica, Table};
-use crate::stored_segment::StoredSegment;
+use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// The size of a conflict without its texts and byte strings.
 const CONFLICT_BYTE_COUNT: usize = 1024;
@@ -150,6 +151,10 @@ impl<'a> ConflictSearch<'a> {
                 | segment.commits.find_rows_outside(&valid)?)
         };
         let mut candidate_rows: Vec<_> = table.segments.iter().map(add_void_rows).try_collect()?;
+        if seen_by_drop.is_none() {
+            let retained_rows = find_retained_updates_or_deletions(table, &erasing_commits)?;
+            candidate_rows.iter_mut().zip(retained_rows).for_each(|(rows, added)| *rows |= added);
+        }
         let mut has_late_rows = false;
         for (segment, rows) in table.segments.iter().zip(&mut candidate_rows) {
             let late_rows = match &late_writes {
@@ -428,4 +433,43 @@ impl<'a> ConflictSearch<'a> {
             winning_values: name_values(schema, conflict.winning_values),
         })
     }
+}
+
+/// Returns, for each segment, a row of each key that has both a deletion in `erasing_commits` and an
+/// update or a change of the key that an expiry may retain.
+///
+/// Such an operation can become a conflict when the expiry erases its row, which sets no flag. Either of
+/// the two sets identifies the keys, so the result is the smaller one.
+fn find_retained_updates_or_deletions(
+    table: &Table,
+    erasing_commits: &VersionVector,
+) -> SqlResult<Vec<RoaringBitmap>> {
+    let Table { expiries, segments, .. } = table;
+    if expiries.is_empty() {
+        return Ok(Vec::new());
+    }
+    let count_rows = |rows: &Vec<RoaringBitmap>| rows.iter().map(RoaringBitmap::len).sum::<u64>();
+    let scope = ErasureScope::from_cut(erasing_commits);
+    let deletions = segments.iter().map(|segment| scope.find_deletions(segment)).try_collect()?;
+    if count_rows(&deletions) == 0 {
+        return Ok(deletions);
+    }
+    let find_updates = |segment: &Arc<StoredSegment>| -> SqlResult<_> {
+        let mut rows = RoaringBitmap::new();
+        if segment.kind == SegmentKind::History {
+            segment.commits.visit_runs(|run| {
+                let commit = run.first.commit.id;
+                if matches!(run.first.action, Action::Update(_) | Action::ChangeKey(_))
+                    && expiries.has_seen(commit)
+                    && !expiries.is_aged(commit)
+                {
+                    rows.insert_range(run.rows);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(rows)
+    };
+    let updates = segments.iter().map(find_updates).try_collect()?;
+    Ok(std::cmp::min_by_key(deletions, updates, count_rows))
 }

@@ -575,6 +575,14 @@ fn replicas_with_both_expiries_and_erasures_match_the_model_and_converge() {
     check_random_replicas(4, |history| History { has_erasures: true, ..history });
 }
 
+/// An expiry erases the row of an update that is concurrent with an earlier deletion, whose erasure has finished.
+#[test]
+fn replicas_list_a_retained_update_beside_a_finished_erasure() {
+    let [_, answer_count] =
+        check_seeds(236..237, |history| History { has_erasures: true, ..history });
+    assert!(answer_count > 0);
+}
+
 #[test]
 fn replicas_that_erase_unseen_writes_list_the_lost_ones_and_converge() {
     check_random_replicas(8, |history| History {
@@ -690,8 +698,15 @@ fn confirmed_purges_and_erasures_change_no_row() {
 }
 
 fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> History) {
+    let answer_counts = check_seeds(list_seeds(seed_count), configure_history);
+    let [refusal_count, answer_count] = answer_counts;
+    assert!(0 < refusal_count && refusal_count < answer_count, "{answer_counts:?}");
+}
+
+/// Returns the numbers of the refused and of the compared cuts.
+fn check_seeds(seeds: Range<u64>, configure_history: fn(History) -> History) -> [usize; 2] {
     let mut answer_counts = [0; 2];
-    for seed in list_seeds(seed_count) {
+    for seed in seeds {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let mut history = configure_history(History::start(random));
@@ -746,8 +761,7 @@ fn check_random_replicas(seed_count: u64, configure_history: fn(History) -> Hist
             assert!(node.export_replicas() == expected);
         }
     }
-    let [refusal_count, answer_count] = answer_counts;
-    assert!(0 < refusal_count && refusal_count < answer_count, "{answer_counts:?}");
+    answer_counts
 }
 
 #[test]
