@@ -25,6 +25,11 @@ pub(crate) struct DiskReservation {
 }
 
 impl DiskAdmission {
+    /// Returns the total size of the reservations.
+    pub fn get_reserved_byte_count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
     /// Reserves each of `byte_counts`, or fails with SQLSTATE 53100 if they do not fit in `space`.
     pub fn admit_commit(
         &self,

@@ -47,6 +47,11 @@ impl Storage {
         })
     }
 
+    /// Returns whether deltas were refused, and the disk is still full.
+    pub fn has_refused_deltas(&self) -> bool {
+        self.is_disk_full() && self.writer.lock().refused_byte_count > 0
+    }
+
     /// Writes a checkpoint if a later one might not fit. Returns the space for deltas, if it is known.
     pub(crate) fn prepare_disk_space(&self) -> Option<DiskSpace> {
         let space = self.files.measure_space()?;

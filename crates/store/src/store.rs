@@ -64,6 +64,7 @@ impl Store {
         file_system: Arc<dyn FileSystem>,
     ) -> SqlResult<Arc<Self>> {
         let (outbox, tables) = (Arc::new(outbox), Arc::<TableRegistry>::default());
+        outbox.share_disk_with(replication.clone());
         let copy =
             LocalCopy::open(replication, file_system, outbox.clone(), tables.clone()).await?;
         let link = LinkState {
@@ -184,11 +185,19 @@ impl Store {
         }
         let recovery = async {
             let mut copy = self.local_copy.lock().await;
+            let must_discard =
+                is_disk_full && self.get_replicated_sequence() > copy.get_covered_sequence();
+            if must_discard {
+                copy.invalidate_rows();
+            }
+            // The release is first, because the following commits can wait for one that needs its space.
+            let release_result =
+                if copy.is_loaded() { Ok(()) } else { self.release_entries(u64::MAX).await };
             copy.drop_unused_tables().await?;
-            if is_disk_full && self.get_replicated_sequence() > copy.get_covered_sequence() {
+            if must_discard {
                 copy.discard_rows().await?;
             }
-            if copy.is_loaded() { Ok(()) } else { self.release_entries(u64::MAX).await }
+            release_result
         };
         if let Err(error) = recovery.await {
             tracing::warn!(%error, "cannot free the space of the local copy");

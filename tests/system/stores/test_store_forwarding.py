@@ -422,6 +422,48 @@ def test_full_disk_refuses_sales_and_loses_none(start_cluster, add_store):
         subprocess.run(["umount", store.data_directory], check=True)
 
 
+def test_store_starts_if_its_local_copy_has_no_space_for_a_commit(
+    start_cluster, add_store, tmp_path
+):
+    cluster = start_cluster(1)
+    cluster.run_statements(*SHOP_SETUP)
+    store, office = add_store(cluster), cluster.connect()
+    store.data_directory.mkdir()
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", store.data_directory], check=True
+    )
+    storage_directory = store.data_directory / "local_copy" / "storage"
+    statement = "INSERT INTO sales VALUES (%s, 17, 1, 1, %s)"
+    try:
+        start_store(store)
+        store.set_links()
+        store.kill()
+        shutil.copytree(storage_directory, tmp_path / "storage")
+        till = store.start()
+        with till.transaction():
+            for sale_id in range(20):
+                till.execute(statement, (sale_id, os.urandom(50_000).hex()))
+        assert fetch_value(till, "SELECT count(*) FROM local.sales") == 20
+        store.kill()
+        # The commit log of the local copy has the sales, and its replica has no space for them.
+        shutil.rmtree(storage_directory)
+        shutil.copytree(tmp_path / "storage", storage_directory)
+        other_file = store.data_directory / "other_file"
+        other_file.write_bytes(bytes(shutil.disk_usage(store.data_directory).free - (1 << 20)))
+        till = store.start()
+        assert capture_error(till, statement, (-1, "x" * 2_000_000)).sqlstate == "53100"
+        store.set_links(0)
+        wait_until_complete(office)
+        assert list_sale_ids(office) == list(range(20))
+        other_file.unlink()
+        query = "SELECT count(*) FROM local.sales"
+        wait_until(lambda: not capture_error(till, query), TIMEOUT_SECONDS)
+        assert fetch_value(till, query) == 20
+    finally:
+        store.kill()
+        subprocess.run(["umount", store.data_directory], check=True)
+
+
 def test_damaged_entry_is_rejected_and_blocks_nothing(start_cluster, add_store):
     _, store, office, till = start_shop(start_cluster, add_store)
     store.set_links()

@@ -564,6 +564,11 @@ impl Replication {
         &self.storage
     }
 
+    /// Returns the bytes that admitted commits have yet to write. Other writers to the disk must leave them free.
+    pub fn get_reserved_byte_count(&self) -> u64 {
+        self.disk_admission.get_reserved_byte_count()
+    }
+
     /// Returns the network of this node.
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network

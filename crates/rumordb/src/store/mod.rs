@@ -68,18 +68,22 @@ async fn serve_until_signal(
     let file_system = Arc::new(DiskFileSystem::open(directory)?);
     // Other threads may still write at the end, so the lock must last until the process ends.
     std::mem::forget(lock_directory(directory)?);
-    let outbox = Outbox::open(file_system.clone(), config.store_id)
-        .with_context(|| format!("cannot use data_directory {}", directory.display()))?;
+    let open_outbox = || {
+        Outbox::open(file_system.clone(), config.store_id)
+            .with_context(|| format!("cannot use data_directory {}", directory.display()))
+    };
     let copy_directory = directory.join(COPY_DIRECTORY);
-    let replication = start_local_cluster(&copy_directory, &budget).or_else(|error| {
-        tracing::warn!("removing the local copy, which cannot be opened: {error:#}");
-        std::fs::remove_dir_all(&copy_directory)?;
-        start_local_cluster(&copy_directory, &budget)
-    })?;
-    let store =
-        Store::open(config.store_id, outbox, replication.clone(), file_system).await.with_context(
-            || format!("cannot open {}; remove it to load it again", copy_directory.display()),
-        )?;
+    let open_with =
+        |outbox| open_store(config.store_id, outbox, file_system.clone(), &copy_directory, &budget);
+    let (store, replication) = match open_with(open_outbox()?).await {
+        Ok(opened) => opened,
+        Err(error) => {
+            tracing::warn!("removing the local copy, which cannot be opened: {error:#}");
+            std::fs::remove_dir_all(&copy_directory)?;
+            let context = || format!("cannot create {}", copy_directory.display());
+            open_with(open_outbox()?).await.with_context(context)?
+        }
+    };
     let uplink = tokio::spawn(store.clone().run_uplink(GatewayConfig {
         addresses: config.gateways,
         source_address: config.source_address,
@@ -119,6 +123,23 @@ async fn serve_until_signal(
     // All acknowledged data is durable, and the next process recovers as after a crash.
     server.drain_connections(DRAIN_TIMEOUT).await;
     Ok(())
+}
+
+/// Opens the store with the local copy in `copy_directory`. After an error, no thread uses that directory.
+async fn open_store(
+    store_id: i32,
+    outbox: Outbox,
+    file_system: Arc<DiskFileSystem>,
+    copy_directory: &Path,
+    budget: &ResourceBudget,
+) -> Result<(Arc<Store>, Arc<Replication>)> {
+    let replication = start_local_cluster(copy_directory, budget)?;
+    let result = Store::open(store_id, outbox, replication.clone(), file_system).await;
+    if result.is_err() {
+        replication.shutdown().await;
+        replication.get_network().shutdown().await;
+    }
+    Ok((result?, replication))
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {

@@ -40,6 +40,8 @@ const FORMAT_VERSION: u8 = 1;
 /// A one-node cluster has only this partition.
 const PARTITION: PartitionId = PartitionId(0);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time in which a checkpoint can free the space for a commit that the replica has refused.
+const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A reload removes the rows that a filter on the time no longer selects, and the history of all others.
 const RELOAD_INTERVAL: TimeDelta = TimeDelta::days(1);
 
@@ -86,13 +88,13 @@ impl LocalCopy {
         outbox: Arc<Outbox>,
         registry: Arc<TableRegistry>,
     ) -> SqlResult<Self> {
-        replication.wait_until_ready().await;
+        wait_unless_disk_full(&replication, replication.wait_until_ready()).await?;
         let mut token = replication.get_view().build_newest_cut();
         for (origin, _, end) in replication.list_log_ranges().await? {
             token.vector.advance_origin(origin, end);
         }
         replication.get_view().get_seals().remove_void_commits(&mut token.vector);
-        replication.wait_for_cut(PARTITION, &token.vector, APPLY_TIMEOUT).await?;
+        wait_until_applied(&replication, &token).await?;
         let states = read_states(&*file_system)?;
         let (current, staged, applied_sequence) = Default::default();
         let mut copy = Self {
@@ -122,6 +124,11 @@ impl LocalCopy {
 
     pub fn is_loaded(&self) -> bool {
         self.current.load_time.is_some()
+    }
+
+    /// Makes the tables answer no query, and need no entry of the outbox, before the next reload.
+    pub fn invalidate_rows(&mut self) {
+        (self.current.load_time, self.current.cut) = (None, None);
     }
 
     /// Returns the sequence up to which the copy needs no entry of the outbox.
@@ -203,7 +210,7 @@ impl LocalCopy {
         let request = CommitRequest { token: self.token.clone(), mutations, ..Default::default() };
         let receipt = self.replication.commit(request).await?;
         self.token = receipt.token;
-        self.replication.wait_for_cut(PARTITION, &self.token.vector, APPLY_TIMEOUT).await?;
+        wait_until_applied(&self.replication, &self.token).await?;
         if has_ddl {
             self.replication.wait_until_visible(&self.token, APPLY_TIMEOUT).await?;
         }
@@ -215,6 +222,29 @@ impl LocalCopy {
         let contents = append_checksum(encode_value(&(FORMAT_VERSION, states)));
         let file_system = self.file_system.clone();
         run_blocking(move || Ok(file_system.replace_file(Path::new(STATE_FILE), &contents)?)).await
+    }
+}
+
+/// Waits until the replica has the commits of `token`.
+async fn wait_until_applied(replication: &Replication, token: &Cut) -> SqlResult<()> {
+    let wait = replication.wait_for_cut(PARTITION, &token.vector, APPLY_TIMEOUT);
+    wait_unless_disk_full(replication, wait).await?
+}
+
+/// Waits for `future`, or fails with SQLSTATE 53100 if the replica has no space for a commit of its log.
+async fn wait_unless_disk_full<T>(
+    replication: &Replication,
+    future: impl Future<Output = T>,
+) -> SqlResult<T> {
+    let mut future = std::pin::pin!(future);
+    loop {
+        if let Ok(output) = tokio::time::timeout(DISK_SPACE_TIMEOUT, &mut future).await {
+            return Ok(output);
+        }
+        if replication.get_storage().has_refused_deltas() {
+            let message = "the disk of this store is full: the local copy cannot apply a commit";
+            return Err(SqlError::new(SqlState::DISK_FULL, message));
+        }
     }
 }
 

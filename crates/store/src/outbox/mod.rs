@@ -9,13 +9,14 @@ mod frame;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use rumordb_filesystem::{File, FileSystem};
+use rumordb_replication::Replication;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
 
@@ -35,6 +36,8 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Appends leave this part of the disk's reserve free, as a divisor. The local copy leaves all of it, so
 /// it cannot take the space of the tills, and releasing entries always has room.
 const RESERVE_DIVISOR: u64 = 2;
+/// The reservations of the local copy are estimates, so appends leave this further part of them, as a divisor.
+const RESERVATION_MARGIN_DIVISOR: u64 = 8;
 
 type PendingAppend = (Vec<u8>, oneshot::Sender<SqlResult<()>>);
 
@@ -53,6 +56,8 @@ pub struct Outbox {
     released_sequence: AtomicU64,
     /// A cut that holds the removed entries, or [`UNKNOWN_CUT`]. It is `None` before the first removal.
     released_cut: Mutex<Option<String>>,
+    /// The one-node cluster of the local copy, which shares the disk.
+    local_cluster: OnceLock<Arc<Replication>>,
 }
 
 impl Outbox {
@@ -88,6 +93,7 @@ impl Outbox {
             active_file: Mutex::default(),
             pending_appends: Mutex::default(),
             boot_id: rand::random(),
+            local_cluster: OnceLock::new(),
         };
         // A store with a full disk must still forward its entries.
         let Ok(file) = outbox.create_file() else { return Ok(outbox) };
@@ -98,6 +104,12 @@ impl Outbox {
             }
         }
         Ok(outbox)
+    }
+
+    /// Makes appends leave the space that `replication` has reserved. Without that space its replica cannot
+    /// apply a commit that is already in its log, and all later commits wait for that one.
+    pub(crate) fn share_disk_with(&self, replication: Arc<Replication>) {
+        self.local_cluster.get_or_init(|| replication);
     }
 
     /// Returns the sequence of the last acknowledged append.
@@ -263,9 +275,14 @@ impl Outbox {
     }
 
     fn check_space(&self, entries: &[Vec<u8>]) -> SqlResult<()> {
+        // A reservation ends after its write, so it is read before the free space.
+        let reserved = self.local_cluster.get().map_or(0, |local| local.get_reserved_byte_count());
         let Some(space) = self.file_system.measure_space() else { return Ok(()) };
         let byte_count: usize = entries.iter().map(Vec::len).sum();
-        let required = space.compute_reserve() / RESERVE_DIVISOR + 2 * byte_count as u64;
+        let required = space.compute_reserve() / RESERVE_DIVISOR
+            + 2 * byte_count as u64
+            + reserved
+            + reserved / RESERVATION_MARGIN_DIVISOR;
         if space.free_byte_count >= required {
             return Ok(());
         }
