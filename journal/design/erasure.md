@@ -53,3 +53,14 @@ them, excluded one more operation, and so agreed on another digest.
 
 Ignoring the deletions outside the cut would not help once a peer has rewritten its files. So no replica computes a digest
 at a cut that lacks the frontier of one of its erasures, or a commit that one of its expiries has seen.
+
+## A conflict without a flag
+
+In seed 236 of the model test with expiries and erasures, one replica omitted a `missing_row` conflict. The key had a deletion, an insert, and an
+update that had not seen the deletion. The update had applied, so it had no flag. An expiry that had seen all three then erased the insert. The remaining
+operations equal those of an update that has lost to an erased deletion, so the rule lists it. The search assumed that an expiry adds no conflict to
+a key whose operations it has all seen. Only a replica with an unfinished erasure replayed the key, for its deletion.
+
+A new flag would need the deletions from before the insert in each summary, and stored segments would lack it. The search instead replays either the keys of
+the erased deletions or those of the updates that an expiry may retain, whichever are fewer. Tables without expiries or without erased deletions have no such keys.
+The cost for a table with many of both was not measured.

@@ -96,6 +96,14 @@ The result is part of `PublishedTable`, so the gateway and the local copy use th
 
 A reload dropped the earlier tables, but erased values stayed in the active file of the local copy's commit log until a restart. Each reload now retires and truncates that log.
 
+## The outbox and the local copy share a disk
+
+On a busy machine, a store with a full disk exited at its restart. The local copy had been admitted a commit of 5 MB, with a reservation for its log and its replica.
+The outbox measured only the free space, and took the replica's part. The replica refused the commit, all later commits waited for it, and so the outbox could release nothing.
+
+Appends now leave the reservations free. Another program can still take the space, so a refused commit fails with `53100` after 3 s, the outbox releases its replicated entries
+before the copy commits again, and a starting store removes a copy that it cannot open. Removing the copy at each start with a full disk would be simpler, but an offline store would lose its prices.
+
 ## What is not built
 
 Subqueries in filters, a notice that names lagging stores, and a limit on the rate of backlogs.
