@@ -184,6 +184,10 @@ pub struct PageReader {
 }
 
 impl PageReader {
+    pub fn get_source(&self) -> &Arc<PageSource> {
+        &self.source
+    }
+
     pub fn new(source: &Arc<PageSource>) -> Self {
         Self {
             source: Arc::clone(source),
