@@ -57,18 +57,17 @@ pub fn run_node(config_path: &Path) -> Result<()> {
     start_logging();
     let config = NodeConfig::read_file(config_path)?;
     let budget = ResourceBudget::compute(&config);
-    let build_runtime = |thread_name: &str, thread_count: usize, priority: ThreadPriority| {
+    let build_runtime = |thread_name: &str, priority: ThreadPriority| {
         tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
+            .worker_threads(budget.network_thread_count)
             .thread_name(thread_name)
             .on_thread_start(move || priority.apply_to_current_thread())
             .thread_stack_size(THREAD_STACK_SIZE)
             .enable_all()
             .build()
     };
-    let runtime = build_runtime("network", budget.network_thread_count, ThreadPriority::Commit)?;
-    let transfer_runtime =
-        build_runtime("transfer", budget.transfer_thread_count, ThreadPriority::Normal)?;
+    let runtime = build_runtime("network", ThreadPriority::Commit)?;
+    let transfer_runtime = build_runtime("transfer", ThreadPriority::Normal)?;
     let result = runtime.block_on(serve_until_signal(
         config_path,
         &config,
@@ -95,7 +94,6 @@ pub fn start_logging() {
 /// The division of a node's threads and memory among its parts.
 pub struct ResourceBudget {
     network_thread_count: usize,
-    transfer_thread_count: usize,
     pub executor: ExecutorOptions,
     pub storage: StorageOptions,
     pub replication: ReplicationOptions,
@@ -113,8 +111,6 @@ impl ResourceBudget {
             thresholds: Thresholds::new(query_memory_size),
             replication: ReplicationOptions { memory_limit: memory_size as u64, ..replication },
             network_thread_count: (thread_count / 2).clamp(2, 8),
-            // A thread that gets work wakes another if there is one, which doubles the context switches.
-            transfer_thread_count: (thread_count / 2).clamp(1, 8),
             executor: ExecutorOptions {
                 query_thread_count: thread_count,
                 memory_limit: query_memory_size,

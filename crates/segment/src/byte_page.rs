@@ -13,7 +13,6 @@ use rumordb_types::SqlResult;
 use rumordb_types::compression::{compress_frame, decompress_frame};
 
 use crate::bit_packing::{pack_frame, unpack_frame};
-use crate::cache::{CacheKey, Cacheable};
 use crate::footer::BytePage;
 use crate::page::{PageReader, PageSink};
 use crate::{VECTOR_SIZE, build_corruption_error, check_integrity};
@@ -21,10 +20,6 @@ use crate::{VECTOR_SIZE, build_corruption_error, check_integrity};
 /// The total length of values at which a page ends.
 const TARGET_PAGE_LENGTH: usize = 64 << 10;
 const MIN_COMPRESSIBLE_LENGTH: usize = 128;
-/// A read of up to this many rows uses the cache.
-const MAX_SPARSE_ROW_COUNT: usize = 1024;
-/// A longer page has a large value.
-const MAX_CACHED_PAGE_LENGTH: usize = 4 * TARGET_PAGE_LENGTH;
 
 /// Splits a stream of byte strings into pages.
 #[derive(Default)]
@@ -109,12 +104,6 @@ pub struct BytePageReader {
     decoded_page: Option<(Range<usize>, BinaryArray)>,
 }
 
-impl Cacheable for BinaryArray {
-    fn get_byte_count(&self) -> usize {
-        self.get_array_memory_size()
-    }
-}
-
 impl BytePageReader {
     pub fn new(page_reader: PageReader) -> Self {
         Self { page_reader, decoded_page: None }
@@ -142,11 +131,8 @@ impl BytePageReader {
         pages: &[BytePage],
         mut row_indices: &[u32],
     ) -> SqlResult<BinaryArray> {
-        let (mut parts, is_sparse) = (Vec::new(), row_indices.len() <= MAX_SPARSE_ROW_COUNT);
+        let mut parts = Vec::new();
         while let Some(&first_row) = row_indices.first() {
-            if is_sparse {
-                self.load_cached_page(pages, first_row as usize)?;
-            }
             let (page_rows, values) = self.decode_page_of_row(pages, first_row as usize)?;
             let count = row_indices.partition_point(|&row| (row as usize) < page_rows.end);
             let positions: Vec<_> = row_indices[..count]
@@ -163,26 +149,6 @@ impl BytePageReader {
     pub fn read_value_length(&mut self, pages: &[BytePage], row_index: usize) -> SqlResult<usize> {
         let (page_rows, values) = self.decode_page_of_row(pages, row_index)?;
         Ok(values.value_length(row_index - page_rows.start) as usize)
-    }
-
-    /// Takes the page of `row_index` from the cache, if that has it or admits it. A read of a few rows
-    /// otherwise decompresses a whole page for each.
-    fn load_cached_page(&mut self, pages: &[BytePage], row_index: usize) -> SqlResult<()> {
-        let source = self.page_reader.get_source().clone();
-        let page_index = pages.partition_point(|page| page.end_row as usize <= row_index);
-        let (rows, location) = (get_page_rows(pages, page_index), pages[page_index].page);
-        let is_decoded = self.decoded_page.as_ref().is_some_and(|page| page.0 == rows);
-        let Some(cache) = source.cache.as_ref().filter(|_| !is_decoded) else { return Ok(()) };
-        let key = CacheKey::BytePage { offset: location.offset };
-        if let Some(values) = cache.find_entry::<BinaryArray>(source.id, key) {
-            self.decoded_page = Some((rows, BinaryArray::clone(&values)));
-        } else if cache.admit_sparse_read(key, TARGET_PAGE_LENGTH) {
-            let (_, values) = self.decode_page_of_row(pages, row_index)?;
-            if values.get_byte_count() <= MAX_CACHED_PAGE_LENGTH {
-                source.get_or_load(key, || Ok(values.clone()))?;
-            }
-        }
-        Ok(())
     }
 
     fn decode_page_of_row(

@@ -54,7 +54,6 @@ pub enum CacheKey {
     Dictionary { column_index: usize },
     PostingLists { column_index: usize },
     PageGroup { column_index: usize, group_index: usize },
-    BytePage { offset: u64 },
     Index { column: ColumnId, kind: TypeId },
 }
 
@@ -96,7 +95,7 @@ impl PageCache {
 
     fn get_entries(&self, key: CacheKey) -> &Entries {
         match key {
-            CacheKey::PageGroup { .. } | CacheKey::BytePage { .. } => &self.column_pages,
+            CacheKey::PageGroup { .. } => &self.column_pages,
             CacheKey::KeyFilter => &self.key_filters,
             _ => &self.indexes,
         }

@@ -184,10 +184,6 @@ pub struct PageReader {
 }
 
 impl PageReader {
-    pub fn get_source(&self) -> &Arc<PageSource> {
-        &self.source
-    }
-
     pub fn new(source: &Arc<PageSource>) -> Self {
         Self {
             source: Arc::clone(source),
