@@ -129,6 +129,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Background traffic up to 1,000 nodes](design/scaling.md)
 - [First run on separate machines](design/separate-machines.md)
 - [The brief at full size](design/three-hundred-machines.md)
+- [Two years of sales on thirty machines](design/two-years-on-thirty-machines.md)
 - [What the correctness fixes cost the main workload](design/cost-of-the-correctness-fixes.md)
 
 ### Tests and code structure

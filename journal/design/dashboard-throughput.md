@@ -53,3 +53,6 @@ of each build had a median of 11.2 s before and 6.8 s after, and all 5,000 answe
 `benchmarks/compare_dashboards.py` the rates of DuckDB and ClickHouse.
 
 A selective query still causes about 70 context switches on its four nodes, and takes 7 to 16 CPU ms. The aims of 0.5 ms at the coordinator and 0.2 ms on a node are missed.
+
+The commit "Propagate keys into grouped subqueries, and cache the text pages of sparse reads" is an unfinished attempt, which the next commit removes. It changes the plan that
+`strategies_follow_statistics_and_settings` expects, and its system tests have not run.

@@ -152,3 +152,16 @@ What failed:
 - **Large groupings.** Six of 20 new ones timed out at 15 s. Neither they nor the phrasings were compared with a second strategy.
 
 Not measured: the forced shuffle's skew, the idle cost, the growth from 12 machines, and the history checker on 30 machines.
+
+## Restarts, and release 0.1.0
+
+The two builds alternated on the same machines, each with its own data directory. After a load or a restart of all nodes, and a warm-up of
+at most 42 s, each ran 15 main queries at 0.5 a second. Their answers were not checked. The first query's target is 2 s.
+
+| build | state of the cluster | first query of each region | median | maximum |
+| --- | --- | --: | --: | --: |
+| 0.1.0 | loaded | 1.3 to 3.7 s | 1.28 s | 1.6 s |
+| 0.1.0 | restarted, one node down | 4.2 to 6.1 s | 1.59 s | 3.3 s |
+| 7e36f50 | restarted, one node refilling | 3.8 to 5.0 s | 0.47 s | 0.83 s |
+| 0.1.0 | restarted, one node down | 7.8 to 9.7 s | 1.43 s | 3.0 s |
+| 91900df | restarted about 15 s before the first query, two machines dead | 20 to 31 s; one `58R01` | 1.10 s | 2.7 s |
