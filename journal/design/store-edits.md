@@ -52,6 +52,7 @@ That does not hold once a transaction can move to an earlier position. The model
 | **The same, only for that store, or for all readers once a second copy follows the write** | Chosen. It changes no row. It does not compare columns, so it can list a value that was read. |
 
 The model now computes the order in which each transaction has read the others. It also has short histories on one key, because it compares counts, and false conflicts can outnumber a missing one.
+At seed 1313, a transaction's own increment displaced the hidden writer before its `SET`, so a commit can now count as hidden from itself.
 The rule needs a first copy. It misses a write that a pending edit hides if the gateway then rejects that edit, or if its commit becomes void while a later one survives.
 
 ## Erasure

@@ -97,11 +97,12 @@ impl HiddenWrites {
     ) -> bool {
         let is_own_store =
             |boot: StoreBoot| stamp.is_some_and(|stamp| stamp.boot.store_id == boot.store_id);
-        writer != commit.id
-            && self.concurrent_writers.iter().any(|entry| {
-                entry.writer == writer
-                    && !commit.has_seen(entry.first_copy.commit)
-                    && (entry.precedes_second_copy || is_own_store(entry.first_copy.boot))
-            })
+        // The commit's own increment can have displaced a hidden writer, whose mark it then has.
+        self.concurrent_writers.iter().any(|entry| {
+            entry.writer == writer
+                && !commit.has_seen(entry.first_copy.commit)
+                && (entry.precedes_second_copy
+                    || writer != commit.id && is_own_store(entry.first_copy.boot))
+        })
     }
 }

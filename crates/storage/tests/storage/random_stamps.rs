@@ -536,3 +536,44 @@ fn deletion_erases_each_copy_of_the_writes_of_its_store() {
         run_erasure(&node, 5);
     }
 }
+
+#[test]
+fn hidden_write_that_an_increment_has_displaced_is_listed() {
+    let (schema, key) = (build_schema(build_definition("t")), vec![Value::Integer(1)]);
+    let build_update = |action| Operation::Update {
+        key: key.clone(),
+        assignments: vec![Assignment { column: schema.columns[QUANTITY].id, action }],
+    };
+    let build_set = |value| build_update(AssignmentAction::Set(Value::Integer(value)));
+    let increment = build_update(AssignmentAction::Increment(Value::Integer(1)));
+    let build_stamp = |sequence| Operation::Stamp {
+        key: key.clone(),
+        stamp: Arc::new(Stamp {
+            boot: StoreBoot { store_id: 17, boot_id: 1 },
+            sequence,
+            replicated_sequence: 0,
+            read_sequence: sequence - 1,
+            earlier_boots: Vec::new(),
+            store_column: None,
+        }),
+    };
+    // Each has its id, the last commit of origin 1 that it has read, and its operations.
+    let commits = [
+        ((1, 1), 0, vec![Operation::Insert { row: build_row(1, 0, "note") }]),
+        ((2, 1), 1, vec![build_stamp(1), build_set(10)]),
+        ((1, 2), 1, vec![build_set(20)]),
+        ((1, 3), 2, vec![build_stamp(1), build_set(10)]),
+        ((1, 4), 3, vec![build_stamp(2), increment.clone()]),
+        ((1, 5), 4, vec![increment, build_set(30)]),
+    ];
+    let node = Node::start_default();
+    for (timestamp, (id, read_sequence, operations)) in (1..).zip(commits) {
+        let mut read_cut = VersionVector::default();
+        read_cut.advance_origin(OriginId(1), read_sequence);
+        let mutations = vec![build_mutation(&schema, operations)];
+        node.apply_commit(&build_commit(id, timestamp, &read_cut, mutations));
+    }
+    let lost_values = node.read_conflicts().into_iter().flat_map(|conflict| conflict.lost_values);
+    let lost_values = lost_values.map(|lost| lost.value).sorted().collect_vec();
+    assert_eq!(lost_values, [10, 22].map(Value::Integer));
+}
