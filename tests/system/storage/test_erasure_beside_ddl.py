@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from support.cluster import fetch_rows, get_binary_path, wait_until
 from support.conflicts import fetch_lost_values
-from support.connections import connect_with_token, poll_until, record_warnings
+from support.connections import connect_with_token, pass_token, poll_until, record_warnings
 from support.erasure import find_files, run_vacuum
 from support.network_faults import connect_across_partition, heal_partition
 from support.node_states import wait_for_node_state
@@ -58,6 +58,7 @@ def test_deletion_lists_the_rows_that_a_cut_off_node_has_published(start_cluster
     query = "SELECT conflict_id, primary_key::text, lost_values::text FROM system.conflicts"
     expected_conflicts = fetch_rows(cleaner, query)
     assert json.loads(expected_conflicts[0][1]) == {"id": 1}
+    pass_token(cleaner, publisher)
     assert fetch_rows(publisher, query) == expected_conflicts
     for statement in ["SELECT 1", "INSERT INTO published_items VALUES (2, 'b')", DELETE_OTHER_ROW]:
         cleaner.execute(statement)
