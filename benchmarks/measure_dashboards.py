@@ -34,7 +34,7 @@ class DashboardDriver:
     """Runs the phases on one cluster, and keeps their records."""
 
     def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
-        self.program = str(arguments.binary_directory / "rumordb-bench")
+        self.program = str(BINARY_DIRECTORY / "rumordb-bench")
         self.scale_option = f"--scale={arguments.scale}"
         self.directory = directory
         self.record_paths: list[Path] = []
@@ -90,20 +90,30 @@ def run_runaway_join(dsn: str) -> Iterator[None]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
+    parser.add_argument("--binary", type=Path, default=local_cluster.node_binary)
     parser.add_argument("--scale", type=float, default=0.02)
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--memory-mib", type=int, default=5120)
     parser.add_argument("--seconds", type=int, default=15, help="the length of each phase")
-    parser.add_argument("--rate", type=int, default=1000, help="the offered queries a second")
-    parser.add_argument("--higher-rates", type=int, nargs="*", default=[2000, 3000])
-    parser.add_argument("--lower-rate", type=int, default=500, help="that of the comparisons")
+    parser.add_argument(
+        "--rates",
+        type=int,
+        nargs="+",
+        default=[1000, 1000, 2000, 3000],
+        help="the offered queries a second of each phase, of which the first is cold",
+    )
+    parser.add_argument(
+        "--comparison-rate",
+        type=int,
+        default=500,
+        help="the rate of the phases with a runaway join and with a shared address, or 0 for none",
+    )
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    local_cluster.node_binary = arguments.binary_directory / "rumordb"
+    local_cluster.node_binary = arguments.binary
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         driver, seconds = DashboardDriver(arguments, directory), arguments.seconds
@@ -115,14 +125,13 @@ def main() -> None:
         for table in TABLE_NAMES:
             local_cluster.load_table(data, cluster, table)
         time.sleep(2 * DRAIN_SECONDS)
-        driver.run_phase("cold", arguments.rate, seconds)
-        driver.run_phase("warm", arguments.rate, seconds)
-        driver.run_phase("alone", arguments.lower_rate, seconds)
-        with run_runaway_join(local_cluster.read_dsn(cluster)):
-            driver.run_phase("runaway", arguments.lower_rate, seconds)
-        for rate in arguments.higher_rates:
-            driver.run_phase("warm", rate, seconds)
-        driver.run_phase("shared address", arguments.lower_rate, seconds, "--shared-address")
+        for index, rate in enumerate(arguments.rates):
+            driver.run_phase("warm" if index else "cold", rate, seconds)
+        if rate := arguments.comparison_rate:
+            driver.run_phase("alone", rate, seconds)
+            with run_runaway_join(local_cluster.read_dsn(cluster)):
+                driver.run_phase("runaway", rate, seconds)
+            driver.run_phase("shared address", rate, seconds, "--shared-address")
         driver.verify_answers()
 
 
