@@ -8,8 +8,7 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
-import duckdb
-from comparison import build_argument_parser, run_comparison
+from comparison import build_argument_parser, run_comparison, write_tables
 from workload import SQL_DIRECTORY, read_queries
 
 WORKLOAD_DIRECTORY = SQL_DIRECTORY / "web_shop"
@@ -21,25 +20,18 @@ def main() -> None:
     parser = build_argument_parser(__doc__)
     parser.add_argument("--queries", type=Path, default=WORKLOAD_DIRECTORY / "queries_2.sql")
     arguments = parser.parse_args()
-    run_comparison(partial(generate_workload, arguments.scale_factor, arguments.queries), arguments)
+    generate = partial(generate_tables, arguments.scale_factor)
+    run_comparison(generate, read_queries(arguments.queries), arguments)
 
 
-def generate_workload(
-    scale_factor: Decimal, query_path: Path, output_directory: Path
-) -> tuple[str, dict[str, str]]:
-    """Write the tables to `output_directory`, and return the DDL and the queries."""
-    with duckdb.connect() as connection:
-        connection.execute("SET enable_progress_bar = false")
-        connection.execute(f"CREATE MACRO order_count() AS {int(scale_factor * ORDER_COUNT)}")
-        connection.execute(
-            "CREATE MACRO draw_fraction(i, s) AS hash(hash(i), s) % 1000003 / 1000003"
-        )
-        connection.execute(
-            "CREATE MACRO draw_skewed(i, s, n) AS floor(n * pow(draw_fraction(i, s), 2.5))::BIGINT"
-        )
-        for table, sql in read_queries(WORKLOAD_DIRECTORY / "tables.sql").items():
-            connection.sql(sql).write_parquet(str(output_directory / f"{table}.parquet"))
-    return (WORKLOAD_DIRECTORY / "schema.sql").read_text(), read_queries(query_path)
+def generate_tables(scale_factor: Decimal, output_directory: Path) -> str:
+    """Write the tables to `output_directory`, and return their DDL."""
+    macros = {
+        "order_count()": str(int(scale_factor * ORDER_COUNT)),
+        "draw_fraction(i, s)": "hash(hash(i), s) % 1000003 / 1000003",
+        "draw_skewed(i, s, n)": "floor(n * pow(draw_fraction(i, s), 2.5))::BIGINT",
+    }
+    return write_tables(WORKLOAD_DIRECTORY, macros, output_directory)
 
 
 if __name__ == "__main__":

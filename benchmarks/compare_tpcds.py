@@ -10,7 +10,6 @@ from functools import partial
 from pathlib import Path
 
 from comparison import build_argument_parser, run_comparison
-from workload import read_queries
 
 # DuckDB divides decimals in floating point, which changes ties in a rank and rounds 1.775 to 1.77.
 INEXACT_QUERIES = ("q49", "q78")
@@ -26,18 +25,15 @@ def main() -> None:
         help="the interpreter of an environment with requirements-tpcds.txt",
     )
     arguments = parser.parse_args()
-    generate = partial(generate_workload, arguments.generator_python, arguments.scale_factor)
-    run_comparison(generate, arguments, INEXACT_QUERIES)
+    generate = partial(generate_tables, arguments.generator_python, arguments.scale_factor)
+    run_comparison(generate, None, arguments, INEXACT_QUERIES)
 
 
-def generate_workload(
-    interpreter: Path, scale_factor: Decimal, output_directory: Path
-) -> tuple[str, dict[str, str]]:
-    """Write the tables to `output_directory`, and return the DDL and the queries."""
+def generate_tables(interpreter: Path, scale_factor: Decimal, output_directory: Path) -> str:
+    """Write the tables and the queries to `output_directory`, and return the DDL."""
     script = Path(__file__).with_name("export_tpcds.py")
     subprocess.run([interpreter, script, str(scale_factor), output_directory], check=True)
-    queries = read_queries(output_directory / "queries.sql")
-    return (output_directory / "schema.sql").read_text(), queries
+    return (output_directory / "schema.sql").read_text()
 
 
 if __name__ == "__main__":

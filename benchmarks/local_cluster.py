@@ -52,16 +52,23 @@ def read_dsn(cluster_directory: Path) -> str:
 
 
 @contextmanager
-def start_cluster(cluster_directory: Path, node_count: int, *options: str) -> Iterator[Connection]:
-    """Start a cluster in three regions, create the tables, and stop it on exit."""
+def run_cluster(cluster_directory: Path, node_count: int, *options: str) -> Iterator[Connection]:
+    """Start or restart a cluster in three regions, and stop it on exit."""
     size_options = (f"--nodes={node_count}", f"--regions={min(3, node_count)}")
     run_rumordb("cluster", "start", "--data-dir", cluster_directory, *size_options, *options)
     try:
         with connect_to_cluster(cluster_directory) as connection:
-            connection.execute(SCHEMA_SQL)
             yield connection
     finally:
         run_rumordb("cluster", "stop", "--data-dir", cluster_directory)
+
+
+@contextmanager
+def start_cluster(cluster_directory: Path, node_count: int, *options: str) -> Iterator[Connection]:
+    """Start a cluster in three regions, create the tables, and stop it on exit."""
+    with run_cluster(cluster_directory, node_count, *options) as connection:
+        connection.execute(SCHEMA_SQL)
+        yield connection
 
 
 def load_table(data_directory: Path, cluster_directory: Path, table: str) -> None:
