@@ -48,6 +48,10 @@ pub(super) struct ViewProgram {
     pub affine_results: Vec<usize>,
     /// For each of those, its argument at the values 0 and then 1 of that output.
     slope_arguments: Vec<IntegerExpression>,
+    /// The ascending indices of the keys that only the dimension of `affine_output` determines, such as
+    /// a category. One scan has one value of them for each key index, so its slopes take their maximum
+    /// instead of grouping by them. That keeps the keys dense.
+    dependent_keys: Vec<usize>,
 }
 
 /// Reduces rows of one segment to the groups of a view, and to their slope groups.
@@ -96,6 +100,10 @@ impl ViewProgram {
                 slope_arguments.extend(pair);
             }
         }
+        let is_dependent = |key: &Expression| {
+            affine_output.is_some_and(|output| output.determines_key(view, &key.0))
+        };
+        let dependent_keys = view.outputs.iter().positions(is_dependent).collect();
         let (program, (keys, distinct_arguments, slope_arguments)) =
             Program::compile_program(view, pool, |compiler| {
                 Ok((
@@ -117,6 +125,7 @@ impl ViewProgram {
             outputs,
             affine_results,
             slope_arguments,
+            dependent_keys,
         })
     }
 
@@ -137,10 +146,13 @@ impl ViewProgram {
             aggregator.announce_rows(row_count);
             aggregator
         };
+        let mut slope_functions = self.list_slope_functions();
+        slope_functions.extend(self.dependent_keys.iter().map(|_| AggregateFunction::Max));
+        let slope_key_count = self.keys.len() - self.dependent_keys.len() + 1;
         GroupCollector {
             program: self,
             aggregator: create_aggregator(self.keys.len(), self.list_functions()),
-            slope_aggregator: create_aggregator(self.keys.len() + 1, self.list_slope_functions()),
+            slope_aggregator: create_aggregator(slope_key_count, slope_functions),
             collected: CollectedGroups::default(),
         }
     }
@@ -267,6 +279,12 @@ impl GroupCollector<'_> {
         self.slope_aggregator.finish_groups()?;
         self.take_finished_groups();
         let CollectedGroups { groups, slope_groups } = &mut self.collected;
+        for groups in slope_groups.iter_mut() {
+            let values = groups.results.split_off(self.program.affine_results.len());
+            for (&index, values) in self.program.dependent_keys.iter().zip(values) {
+                groups.keys.insert(index, values.into());
+            }
+        }
         for key in groups.iter_mut().chain(slope_groups).flat_map(|groups| &mut groups.keys) {
             *key = key.decode_values().into();
         }
@@ -287,6 +305,8 @@ impl GroupCollector<'_> {
         let max_key_index = max_key_index.next_multiple_of(KEY_INDEX_GRANULARITY);
         let row_count = key_indices.len();
         let keys = keys.iter().map(|key| key.replace_values(key.values.filter_values(&mask)));
+        let (dependent_keys, keys): (Vec<_>, Vec<_>) =
+            keys.enumerate().partition(|(index, _)| self.program.dependent_keys.contains(index));
         let index_key = IntegerVector::from_offsets(key_indices, 0, 1, max_key_index).into();
         let compute_slopes = |(at_zero, at_one): (_, _)| {
             let limits = Bounds::new(-i128::MAX, i128::MAX);
@@ -294,8 +314,10 @@ impl GroupCollector<'_> {
                 .map(|slopes| slopes.filter_values(&mask))
                 .ok_or_else(|| SqlError::internal("an affine argument cannot overflow"))
         };
-        let slopes: Vec<_> = pairs.iter().tuples().map(compute_slopes).try_collect()?;
-        self.slope_aggregator.add_rows(row_count, &keys.chain([index_key]).collect_vec(), &slopes)
+        let mut arguments: Vec<_> = pairs.iter().tuples().map(compute_slopes).try_collect()?;
+        arguments.extend(dependent_keys.iter().map(|(_, key)| key.decode_values()));
+        let keys = keys.into_iter().map(|(_, key)| key).chain([index_key]).collect_vec();
+        self.slope_aggregator.add_rows(row_count, &keys, &arguments)
     }
 
     fn take_finished_groups(&mut self) {

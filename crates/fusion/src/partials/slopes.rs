@@ -14,7 +14,7 @@ use arrow::array::Decimal128Array;
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use rumordb_kernels::{GroupTable, Groups, IntegerVector, gather_values, map_values};
-use rumordb_segment::{Column, VECTOR_SIZE};
+use rumordb_segment::{Column, ColumnCursor, VECTOR_SIZE};
 use rumordb_types::hash::hash_integer;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -37,6 +37,7 @@ pub(super) type Shifts = Vec<(u64, i128)>;
 pub(super) struct FrequentKeys {
     /// They ascend. The position of a hash is the *key index*.
     hashes: Vec<u64>,
+    /// They saturate at the highest `u16`.
     row_counts: Vec<u32>,
     /// The key index of each row.
     row_keys: Vec<u16>,
@@ -56,12 +57,49 @@ pub(super) struct Slopes {
     has_all_keys: bool,
 }
 
+/// Reads the index of each row's key among the ascending hashes of all. That of NULL follows the last.
+enum CodeReader {
+    Dictionary(Box<ColumnCursor>),
+    Computed(Vec<u32>),
+}
+
+impl CodeReader {
+    /// Also returns the hashes.
+    fn open_column(column: &Column) -> SqlResult<(Vec<u64>, Self)> {
+        let row_count = column.get_row_count();
+        let mut cursor = column.open_scan_cursor(row_count.div_ceil(VECTOR_SIZE));
+        if let Some(dictionary) = column.get_dictionary() {
+            return Ok((dictionary.read_hashes()?, Self::Dictionary(cursor.into())));
+        }
+        let keys = IntegerVector::from_array(&cursor.read_rows(0..row_count)?)?;
+        let (hashes, mut codes) =
+            deduplicate_hashes(&map_values(&keys.to_integers(), hash_integer));
+        if let Some(nulls) = keys.get_nulls() {
+            (!nulls.inner()).set_indices().for_each(|row| codes[row] = hashes.len() as u32);
+        }
+        Ok((hashes, Self::Computed(codes)))
+    }
+
+    fn read_vector(&mut self, index: usize) -> SqlResult<Vec<u32>> {
+        match self {
+            Self::Dictionary(cursor) => cursor.unpack_vector(index),
+            Self::Computed(codes) => {
+                Ok(codes[index * VECTOR_SIZE..codes.len().min((index + 1) * VECTOR_SIZE)].to_vec())
+            }
+        }
+    }
+}
+
 impl FrequentKeys {
     pub fn count_keys(column: &Column) -> SqlResult<Self> {
-        let (hashes, codes) = read_codes(column)?;
-        let mut row_counts = vec![0_u32; hashes.len() + 1];
-        codes.iter().for_each(|&code| row_counts[code as usize] += 1);
-        let mut min_row_count = codes.len().div_ceil(MAX_ROWS_PER_FREQUENT_ROW) as u32;
+        let (hashes, mut codes) = CodeReader::open_column(column)?;
+        let (row_count, mut row_counts) = (column.get_row_count(), vec![0_u16; hashes.len() + 1]);
+        for vector_index in 0..row_count.div_ceil(VECTOR_SIZE) {
+            for code in codes.read_vector(vector_index)? {
+                row_counts[code as usize] = row_counts[code as usize].saturating_add(1);
+            }
+        }
+        let mut min_row_count = row_count.div_ceil(MAX_ROWS_PER_FREQUENT_ROW) as u16;
         let mut frequent_codes =
             (0..hashes.len()).filter(|&code| row_counts[code] >= min_row_count).collect_vec();
         while frequent_codes.len() > UNCOVERED.into() {
@@ -72,10 +110,15 @@ impl FrequentKeys {
         for (key_index, &code) in frequent_codes.iter().enumerate() {
             key_indices[code] = key_index as u16;
         }
+        let mut row_keys = Vec::with_capacity(row_count);
+        for vector_index in 0..row_count.div_ceil(VECTOR_SIZE) {
+            let codes = codes.read_vector(vector_index)?;
+            row_keys.extend(gather_values(&key_indices, &codes, |key_index| key_index));
+        }
         Ok(Self {
             hashes: frequent_codes.iter().map(|&code| hashes[code]).collect(),
-            row_counts: frequent_codes.iter().map(|&code| row_counts[code]).collect(),
-            row_keys: gather_values(&key_indices, &codes, |key_index| key_index),
+            row_counts: frequent_codes.iter().map(|&code| row_counts[code].into()).collect(),
+            row_keys,
             has_all_keys: frequent_codes.len() == hashes.len(),
         })
     }
@@ -216,26 +259,6 @@ pub(super) fn compute_effect(
         effect.results[result_index] = build_vector(products.try_collect()?)?;
     }
     Ok(Some(effect))
-}
-
-/// Returns the ascending hashes of the keys of `column`, and the index among those of each row's key.
-/// That of NULL follows the last.
-fn read_codes(column: &Column) -> SqlResult<(Vec<u64>, Vec<u32>)> {
-    let row_count = column.get_row_count();
-    let mut cursor = column.open_scan_cursor(row_count.div_ceil(VECTOR_SIZE));
-    if let Some(dictionary) = column.get_dictionary() {
-        let mut codes = Vec::with_capacity(row_count);
-        for vector_index in 0..row_count.div_ceil(VECTOR_SIZE) {
-            codes.extend(cursor.unpack_vector(vector_index)?);
-        }
-        return Ok((dictionary.read_hashes()?, codes));
-    }
-    let keys = IntegerVector::from_array(&cursor.read_rows(0..row_count)?)?;
-    let (hashes, mut codes) = deduplicate_hashes(&map_values(&keys.to_integers(), hash_integer));
-    if let Some(nulls) = keys.get_nulls() {
-        (!nulls.inner()).set_indices().for_each(|row| codes[row] = hashes.len() as u32);
-    }
-    Ok((hashes, codes))
 }
 
 /// Returns the index in `base` of each of `row_count` combinations of `keys`, all of which it has.
