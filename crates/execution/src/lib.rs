@@ -54,7 +54,7 @@ pub use graph::{
     Stage, StageGraph, StageIndex,
 };
 pub use key_filter::{KeyFilterExec, rewrite_key_sources};
-pub use metrics::{LastTask, MetricsHandle, NodeMetrics, QueryMetrics, StageMetrics};
+pub use metrics::{MetricsHandle, NodeMetrics, QueryMetrics, StageMetrics, TaskCompletion};
 pub use nesting::decode_nested;
 pub use query_state::QueryId;
 pub use rank_filter::RankFilterExec;

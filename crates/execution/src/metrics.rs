@@ -56,17 +56,19 @@ pub struct StageMetrics {
     pub start_time: Duration,
     /// The stages whose rows or keys this one reads.
     pub inputs: Vec<StageIndex>,
-    /// The wall time of each accepted attempt on its node, in the order of acceptance.
-    pub run_times: Vec<Duration>,
-    /// The attempt that was accepted last, and so determined [`Self::wall_time`].
-    pub last_task: Option<LastTask>,
+    /// The accepted attempts, in the order of acceptance. The last determined [`Self::wall_time`].
+    pub completions: Vec<TaskCompletion>,
 }
 
-/// Where the last task of a stage ran.
+/// Where and when the accepted attempt of a task ran.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LastTask {
-    /// The node of its accepted attempt.
+pub struct TaskCompletion {
+    /// The node of the attempt.
     pub node: NodeId,
+    /// Its wall time on that node.
+    pub run_time: Duration,
+    /// The time from the start of the query until the coordinator had its reply.
+    pub end_time: Duration,
     /// The time from the start of the stage to the dispatch of that attempt, if it was not the first.
     pub retry_delay: Option<Duration>,
     /// The relay whose batch returned its output, and the wall time of the combiner there.

@@ -1,5 +1,6 @@
 //! The text of `EXPLAIN` and `EXPLAIN ANALYZE`.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use datafusion::physical_plan::{ExecutionPlan, displayable};
 use itertools::Itertools;
 use rumordb_execution::{
     HeavyHitterRouting, MetricsHandle, NodeMetrics, Placement, Routing, Stage, StageGraph,
-    StageMetrics,
+    StageMetrics, TaskCompletion,
 };
 use rumordb_types::{Layout, NodeId, SqlResult};
 
@@ -18,6 +19,8 @@ use crate::planning::PlannedStages;
 
 /// Operators that only schedule work, and that `EXPLAIN` leaves out.
 const HIDDEN_OPERATORS: [&str; 2] = ["CooperativeExec", "CoalescePartitionsExec"];
+/// The number of nodes that are named for the longest tasks of a stage.
+const SLOWEST_NODE_COUNT: usize = 5;
 
 /// Returns the description of `stages`, one row per line, with their `metrics` if they have run.
 pub(crate) fn build_explanation(
@@ -156,14 +159,40 @@ fn describe_operator(
     }
 }
 
-fn describe_metrics(metrics: &StageMetrics, layout: &Layout) -> [String; 2] {
+fn describe_metrics(metrics: &StageMetrics, layout: &Layout) -> Vec<String> {
     let output = format!(
         "  actual output: {} rows, {}, in {}",
         metrics.output_row_count,
         format_bytes(metrics.output_byte_count as f64),
         format_duration(metrics.wall_time),
     );
-    [output, format!("  {}", describe_load(metrics.nodes.iter(), layout))]
+    let mut lines = vec![output, format!("  {}", describe_load(metrics.nodes.iter(), layout))];
+    if metrics.completions.len() > 1 {
+        lines.push(format!("  {}", describe_completions(&metrics.completions, layout)));
+    }
+    lines
+}
+
+/// Describes the distributions of the end times and the run times of a stage's tasks.
+fn describe_completions(completions: &[TaskCompletion], layout: &Layout) -> String {
+    let format_percentiles = |get_time: fn(&TaskCompletion) -> Duration| {
+        let times = completions.iter().map(get_time).sorted().collect_vec();
+        let get_percentile = |percent: usize| times[(times.len() * percent).div_ceil(100) - 1];
+        [50, 90, 100].map(get_percentile).map(format_duration).join(", ")
+    };
+    let slowest_nodes = completions
+        .iter()
+        .sorted_by_key(|task| Reverse(task.run_time))
+        .map(|task| layout.get_node(task.node).map_or("?", |node| &node.name))
+        .unique()
+        .take(SLOWEST_NODE_COUNT)
+        .join(", ");
+    format!(
+        "half, 90% and all of {} tasks: ended by {}; ran for {}; slowest on {slowest_nodes}",
+        completions.len(),
+        format_percentiles(|task| task.end_time),
+        format_percentiles(|task| task.run_time),
+    )
 }
 
 /// Describes the chain of stages that determined the execution time: each is the input that its
@@ -189,18 +218,19 @@ fn describe_critical_path(stages: &[StageMetrics], layout: &Layout) -> Vec<Strin
 
 /// Divides the wall time of `stage` among the steps of the task that ended last.
 fn describe_last_task(stage: &StageMetrics, layout: &Layout) -> Option<String> {
-    let (task, &run_time) = stage.last_task.zip(stage.run_times.last())?;
+    let task = stage.completions.last()?;
     let get_name = |node| layout.get_node(node).map_or("?", |node| &node.name);
-    let median = stage.run_times.iter().sorted().nth(stage.run_times.len() / 2)?;
+    let median = stage
+        .completions
+        .iter()
+        .map(|task| task.run_time)
+        .sorted()
+        .nth(stage.completions.len() / 2)?;
     let mut steps =
         Vec::from_iter(task.retry_delay.map(|delay| (delay, "before a retry".to_owned())));
     steps.push((
-        run_time,
-        format!(
-            "in the last task on {} (median {})",
-            get_name(task.node),
-            format_duration(*median)
-        ),
+        task.run_time,
+        format!("in the last task on {} (median {})", get_name(task.node), format_duration(median)),
     ));
     steps.extend(
         task.relay.map(|(node, time)| (time, format!("merging on relay {}", get_name(node)))),

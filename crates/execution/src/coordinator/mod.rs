@@ -38,8 +38,8 @@ use crate::task::{
     encode_read_plan, run_attempt,
 };
 use crate::{
-    Executor, KeySource, LastTask, MetricsHandle, QueryId, ResourceShare, StageGraph, StageIndex,
-    StageMetrics, TaskEnvironment,
+    Executor, KeySource, MetricsHandle, QueryId, ResourceShare, StageGraph, StageIndex,
+    StageMetrics, TaskCompletion, TaskEnvironment,
 };
 
 pub use self::result::ResultStream;
@@ -243,10 +243,11 @@ impl Coordinator {
                 ) {
                     record.output = Some(output);
                     let (node, retry_delay) = (record.node, record.retry_delay);
-                    self.metrics.update_stage(stage, |metrics| {
-                        metrics.run_times.push(run_time);
-                        metrics.last_task = Some(LastTask { node, retry_delay, relay });
-                    });
+                    let end_time = self.started_at.elapsed();
+                    let completion =
+                        TaskCompletion { node, run_time, end_time, retry_delay, relay };
+                    self.metrics
+                        .update_stage(stage, |metrics| metrics.completions.push(completion));
                     return self.record_output(stage, report);
                 }
             }

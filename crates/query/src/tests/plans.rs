@@ -195,6 +195,7 @@ async fn skew_handling_balances_bytes_and_the_combiner_reduces_them() {
     assert!(
         analysis.contains("in the last task on n")
             && analysis.contains("times the mean")
+            && analysis.contains(" tasks: ended by ")
             && analysis.contains("actual output: 1 rows"),
         "{analysis}"
     );
