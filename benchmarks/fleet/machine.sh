@@ -3,7 +3,7 @@
 #
 # usage: machine.sh STEP [ARGUMENT...]
 #
-# BUNDLE_DIRECTORY  holds rumordb, rumordb-bench, schema.sql and config/ from `rumordb init`
+# BUNDLE_DIRECTORY  holds rumordb, rumordb-bench, schema.sql, sample_machine.py and config/ from `rumordb init`
 # OUTPUT_DIRECTORY  receives the logs, samples and records
 # MACHINE_INDEX     the node's number, or the client machine's number among the clients
 # SCALE             1 is 3e9 sales and 60,000 rows/s
@@ -78,15 +78,22 @@ create_tables() {
     wait_for_row "SELECT count(*) FROM loaded_shards"
 } >/dev/null
 
+# Records the time at which this machine has finished the step $1.
+record_step() {
+    echo "$1 $EPOCHREALTIME" >>"$OUTPUT_DIRECTORY/steps.txt"
+}
+
 load_shard() {
     local directory
     directory=$(mktemp --directory)
     rumordb-bench generate "${dataset_options[@]}" \
         --shard-count "$node_count" --shard-index "$MACHINE_INDEX" "$directory"
+    record_step generate
     for table in stores items sales; do
         rumordb load --dsn "$(read_node_field dsn)" --connections 1 --table $table \
             "$directory/$table.parquet"
     done
+    record_step load
     rm --recursive "$directory"
     run_psql --command "INSERT INTO loaded_shards VALUES ($MACHINE_INDEX, $EPOCHSECONDS)"
 }
@@ -98,8 +105,10 @@ wait_until_loaded() {
 
 load_node() {
     start_node
+    python3 "$BUNDLE_DIRECTORY/sample_machine.py" "$OUTPUT_DIRECTORY" &
     wait_until_ready
     create_tables
+    record_step start
     load_shard
 }
 
@@ -114,6 +123,18 @@ time_queries() {
             [[ -z ${3:-} ]] || printf '%s\n' '\timing off' "SET $3;" '\timing on' "$query \g | md5sum"
         } | run_psql 2>&1 | cat <(sed --quiet 's/^-- name: //p' <<<"$query") - | paste --serial
     done <"$1"
+}
+
+# usage: explain_query NAME QUERY [TIMEOUT]
+# Appends the output of EXPLAIN ANALYZE to plans.txt, and its interval to intervals.txt.
+explain_query() {
+    local start_time=$EPOCHREALTIME
+    {
+        echo "== $1"
+        run_psql --command "SET statement_timeout = '${3:-60s}'; SET rumordb.session_token = ''" \
+            --command "EXPLAIN ANALYZE $2" 2>&1 || true
+    } >>"$OUTPUT_DIRECTORY/plans.txt"
+    echo "$1 $start_time $EPOCHREALTIME" >>"$OUTPUT_DIRECTORY/intervals.txt"
 }
 
 # usage: drive_load PHASE DRIVER_NUMBER [OPTION...]
