@@ -17,6 +17,7 @@ use rumordb_workload::{
 use super::prices::count_editable_items;
 
 pub const MICROSECONDS_PER_DAY: i64 = 86_400 * 1_000_000;
+const MAIN_QUERY_NAME: &str = "revenue_by_region_week";
 /// The literals of the queries: category-017, 2026-12-07 and 2026-10-05.
 const SELECTED_CATEGORY: u32 = 17;
 const FIRST_TOP_BRANDS_WEEK: usize = 48;
@@ -89,6 +90,8 @@ struct ItemUnits {
 
 /// The state that the answers derive from.
 pub struct Model {
+    /// Whether it answers only [`MAIN_QUERY_NAME`], which takes a fraction of the time for each sale.
+    is_main_query_only: bool,
     stores: Vec<Store>,
     items: Vec<Item>,
     editable_item_count: usize,
@@ -99,10 +102,13 @@ pub struct Model {
 }
 
 impl Model {
-    /// Returns the model of `dataset` without any sales.
-    pub fn new(dataset: &Dataset) -> Self {
+    /// Returns the model of `query_names` over `dataset` without any sales.
+    pub fn new(dataset: &Dataset, query_names: &[&str]) -> Self {
         let item_ranks = 0..dataset.get_row_count(Table::Items);
+        let is_main_query_only = query_names == [MAIN_QUERY_NAME];
+        let customer_count = if is_main_query_only { 0 } else { dataset.get_customer_count() };
         Self {
+            is_main_query_only,
             stores: (0..STORE_COUNT).map(|index| dataset.generate_store(index)).collect(),
             items: item_ranks
                 .clone()
@@ -112,9 +118,7 @@ impl Model {
             editable_item_count: count_editable_items(dataset),
             groups: GroupTotals::default(),
             item_units: item_ranks.map(|_| ItemUnits::default()).collect(),
-            customer_sale_counts: (0..dataset.get_customer_count())
-                .map(|_| Default::default())
-                .collect(),
+            customer_sale_counts: (0..customer_count).map(|_| Default::default()).collect(),
         }
     }
 
@@ -143,6 +147,9 @@ impl Model {
             }
         };
         add_to_group(Group::Revenue { region_index, week }, discount);
+        if self.is_main_query_only {
+            return;
+        }
         add_to_group(
             Group::Margin { category_number: item.category_number, format_index },
             units * item.unit_cost_cents + discount,
@@ -198,7 +205,7 @@ impl Model {
         };
         let format_row = |(&group, &Total { sale_count, cents })| {
             let mut row = match (query_name, group) {
-                ("revenue_by_region_week", Group::Revenue { region_index, week })
+                (MAIN_QUERY_NAME, Group::Revenue { region_index, week })
                 | ("floor_without_items", Group::FixedPriceRevenue { region_index, week }) => {
                     vec![REGIONS[region_index].into(), format_day(7 * week)]
                 }

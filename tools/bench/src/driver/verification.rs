@@ -123,10 +123,12 @@ pub fn verify_answers(dataset: &Dataset, records: &[Record]) -> Verdict {
         (0..records[0].earlier_return_count).map(|number| compute_returned_index(dataset, number));
     let earlier_returns: HashSet<_> = earlier_returns.collect();
     let earlier_baskets = 0..records[0].earlier_basket_count;
-    let has_reference_query = queries.iter().any(|query| query.dashboard.is_none());
+    let reference_queries = queries.iter().filter(|query| query.dashboard.is_none());
+    let query_names =
+        reference_queries.map(|query| query.query_name.as_str()).unique().collect_vec();
     let dashboards: HashSet<_> = queries.iter().filter_map(|query| query.dashboard).collect();
     let mut models = Models {
-        reference: has_reference_query.then(|| Model::new(dataset)),
+        reference: (!query_names.is_empty()).then(|| Model::new(dataset, &query_names)),
         dashboards: (!dashboards.is_empty()).then(|| DashboardModel::new(dataset, dashboards)),
     };
     models.apply_sales(
