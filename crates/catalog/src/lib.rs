@@ -77,7 +77,7 @@ pub use staging::{
 pub use table::{CatalogTable, is_placeholder};
 pub use table_changes::TableChanges;
 pub use uncommitted::bind_ddl_to_statement;
-pub use view::{CatalogView, FUNCTION_NAME_SUFFIX, FUNCTION_TEXT_PREFIX, ViewSource};
+pub use view::{CatalogView, FUNCTION_NAME_SUFFIX, FUNCTION_TEXT_PREFIX, RelationKind, ViewSource};
 
 /// The table that DDL writes to.
 pub const CATALOG_TABLE_ID: TableId = TableId(1);

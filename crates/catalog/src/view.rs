@@ -4,6 +4,7 @@
 //! table or a column that is renamed, and never reads another that takes the name.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use rumordb_types::{ColumnId, TableId};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct CatalogView {
     /// then false, so that a release without this field does not give it those of the restoring role.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_dropped_owner: bool,
+    /// Only a materialized view has this: the time zone in which every session computes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub materialized_zone: Option<String>,
     /// The dependencies of `query` that have been renamed or altered. `None` is a dropped one.
     #[serde(default)]
     pub changed_sources: BTreeMap<String, Option<ViewSource>>,
@@ -84,7 +88,38 @@ pub const FUNCTION_NAME_SUFFIX: &str = "()";
 /// Starts the text of such a view, and of no query. The `CREATE FUNCTION` follows.
 pub const FUNCTION_TEXT_PREFIX: &str = "FUNCTION ";
 
+/// Starts the stored text of a materialized view, and of no query. Its time zone ends that line.
+const MATERIALIZED_TEXT_PREFIX: &str = "MATERIALIZED ";
+
+/// The kinds of relations that DDL statements name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants are the keywords of SQL")]
+pub enum RelationKind {
+    Table,
+    View,
+    MaterializedView,
+}
+
+impl fmt::Display for RelationKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Table => "table",
+            Self::View => "view",
+            Self::MaterializedView => "materialized view",
+        })
+    }
+}
+
 impl crate::CatalogTable {
+    /// Returns the kind of this relation. A function counts as a view.
+    pub fn get_kind(&self) -> RelationKind {
+        match &self.view {
+            None => RelationKind::Table,
+            Some(view) if view.materialized_zone.is_some() => RelationKind::MaterializedView,
+            Some(_) => RelationKind::View,
+        }
+    }
+
     /// Returns the statement that has created this entry, if it is a function.
     pub fn find_function_text(&self) -> Option<&str> {
         self.view.as_ref()?.query.text.strip_prefix(FUNCTION_TEXT_PREFIX)
@@ -129,8 +164,12 @@ impl Catalog {
             };
             Some((name.clone(), (*privilege_id, source.column_names.iter().map(find_id).collect())))
         };
+        let mut query = view.query.clone();
+        if let Some(zone) = &view.materialized_zone {
+            query.text.insert_str(0, &format!("{MATERIALIZED_TEXT_PREFIX}{zone}\n"));
+        }
         BoundView {
-            query: view.query.clone(),
+            query,
             has_owner_privileges: view.has_owner_privileges,
             sources: view.query.dependencies.keys().filter_map(bind_source).collect(),
         }
@@ -139,8 +178,15 @@ impl Catalog {
     /// Returns the view that `creation` declares.
     pub(super) fn resolve_view(&self, creation: &Creation) -> Option<CatalogView> {
         let (query, bound) = creation.find_query()?;
+        let (zone, text) = (query.text.strip_prefix(MATERIALIZED_TEXT_PREFIX))
+            .and_then(|text| text.split_once('\n'))
+            .unzip();
         let mut view = CatalogView {
-            query: query.clone(),
+            query: ViewQuery {
+                text: text.unwrap_or(&query.text).to_owned(),
+                dependencies: query.dependencies.clone(),
+            },
+            materialized_zone: zone.map(str::to_owned),
             has_owner_privileges: bound.is_some_and(|bound| bound.has_owner_privileges),
             has_dropped_owner: false,
             changed_sources: BTreeMap::new(),

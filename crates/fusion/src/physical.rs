@@ -37,7 +37,7 @@ type SharedTask = Arc<OnceCell<ScanTask>>;
 type BatchSender = mpsc::Sender<SqlResult<RecordBatch>>;
 
 pub(crate) struct FusedScanExec {
-    specification: Arc<ScanSpecification>,
+    pub specification: Arc<ScanSpecification>,
     properties: Arc<PlanProperties>,
     /// The tasks that some, but not all, of their workers have joined. A node can run one plan for
     /// several partitions at once.

@@ -173,6 +173,25 @@ impl QueryEngine {
         Ok((wrap_stream(rows.get_schema(), rows), usage))
     }
 
+    /// Plans `plan`, and returns the tables of each of its scans that qualify for partial aggregates.
+    pub async fn list_aggregated_scans(
+        &self,
+        plan: LogicalPlan,
+        request: QueryRequest,
+    ) -> SqlResult<Vec<Vec<TableId>>> {
+        let read_plan = self.choose_read_plan(&request).await?;
+        let planned = self.plan_stages(plan, request, read_plan).await?;
+        let graphs = planned.subqueries.iter().map(|subquery| &subquery.0).chain([&planned.graph]);
+        let mut operators: Vec<_> =
+            graphs.flat_map(|graph| &graph.stages).map(|stage| &stage.plan).collect();
+        let mut scans = Vec::new();
+        while let Some(operator) = operators.pop() {
+            scans.extend(rumordb_fusion::list_aggregated_tables(operator.as_ref()));
+            operators.extend(operator.children());
+        }
+        Ok(scans)
+    }
+
     /// Returns the executor, which also reads rows by primary key.
     pub fn get_executor(&self) -> &Arc<Executor> {
         &self.executor

@@ -31,8 +31,8 @@ const UNSUPPORTED_CLAUSES: &[&str] = &[
 ];
 
 /// The first words of valid statements that `sqlparser` does not know.
-const UNSUPPORTED_STATEMENTS: [&str; 7] =
-    ["CHECKPOINT", "CLUSTER", "DO", "IMPORT", "REASSIGN", "REFRESH", "SECURITY"];
+const UNSUPPORTED_STATEMENTS: [&str; 6] =
+    ["CHECKPOINT", "CLUSTER", "DO", "IMPORT", "REASSIGN", "SECURITY"];
 
 /// The exclusions of a frame. Each is parsed as a quoted name that ends the window's `ORDER BY`.
 pub(crate) const FRAME_EXCLUSIONS: [&str; 4] =

@@ -29,7 +29,7 @@ class DbtProject:
     def write_file(self, name, text):
         (self.directory / name).write_text(text)
 
-    def run_build(self, node):
+    def run_build(self, node, *options):
         """Run `dbt build` at `node`, an entry of cluster.json, and return whether it has succeeded."""
         parameters = psycopg.conninfo.conninfo_to_dict(node["dsn"])
         output = {
@@ -41,7 +41,7 @@ class DbtProject:
         }
         self.write_file("profiles.yml", json.dumps({"retail": {"outputs": {"default": output}}}))
         result = subprocess.run(
-            [self.program, "build"],
+            [self.program, "build", *options],
             cwd=self.directory,
             env={**os.environ, "DO_NOT_TRACK": "1"},
             capture_output=True,

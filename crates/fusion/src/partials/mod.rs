@@ -34,10 +34,13 @@ mod view;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use datafusion::physical_plan::ExecutionPlan;
 pub(crate) use reader::{maintain_view, read_partial_aggregates};
 use rumordb_execution::Executor;
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlResult, TableId};
 use serde::{Deserialize, Serialize};
+
+use crate::physical::FusedScanExec;
 
 /// Whether a scan keeps and uses partial aggregates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,6 +60,14 @@ pub fn start_partial_aggregates(executor: &Arc<Executor>) {
     executor.register_cache(Arc::<cache::ViewCache>::downgrade(&cache));
     executor.get_runtime().spawn(cache::sweep_periodically(Arc::downgrade(executor)));
     executor.get_runtime().spawn(maintenance::maintain_periodically(Arc::downgrade(executor)));
+}
+
+/// If `operator` is a scan that qualifies for partial aggregates, returns its table and then its dimensions.
+pub fn list_aggregated_tables(operator: &dyn ExecutionPlan) -> Option<Vec<TableId>> {
+    let scan = &operator.downcast_ref::<FusedScanExec>()?.specification;
+    let dimensions = scan.list_lookups().map(|lookup| lookup.dimension.table.id);
+    (scan.partial_aggregates != PartialAggregates::Off && definition::is_supported(scan))
+        .then(|| std::iter::once(scan.table.id).chain(dimensions).collect())
 }
 
 /// Returns the number of partial aggregates of segments that this node keeps.

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use rumordb_catalog::{
-    CatalogTable, CatalogView, Permission, Privilege, RelationName, RetentionPolicy,
+    CatalogTable, CatalogView, Permission, Privilege, RelationKind, RelationName, RetentionPolicy,
     TEMPORARY_SCHEMA_PREFIX,
 };
 use rumordb_sql::{PgType, ResultColumn, TABLE_OID_COLUMN, format_value, quote_identifier};
@@ -23,7 +23,7 @@ struct Relation<'a> {
     oid: u32,
     schema: &'a str,
     name: &'a str,
-    /// `r` for a table, `v` for a view, `i` for an index.
+    /// `r` for a table, `v` for a view, `m` for a materialized one, `i` for an index.
     kind: char,
     /// Whether the search path finds it by `name` alone.
     is_visible: bool,
@@ -63,8 +63,12 @@ impl CatalogRows {
     }
 
     fn add_table(&mut self, table: &CatalogTable, context: &QueryContext) -> SqlResult<()> {
-        let (oid, kind) =
-            (self.allocate_oid(&table.name), if table.view.is_some() { 'v' } else { 'r' });
+        let oid = self.allocate_oid(&table.name);
+        let kind = match table.get_kind() {
+            RelationKind::Table => 'r',
+            RelationKind::View => 'v',
+            RelationKind::MaterializedView => 'm',
+        };
         let RelationName { schema, name } = &table.sql_name;
         let found =
             context.name_scope.find_relation(&TableName { schema: None, name: name.clone() });
@@ -189,13 +193,14 @@ impl CatalogRows {
         let (tables, table_type, method_oid) = match kind {
             'r' => ("pg_class tables pg_tables", "BASE TABLE", TABLE_METHOD_OID),
             'v' => ("pg_class tables views pg_views", "VIEW", 0),
+            'm' => ("pg_class pg_matviews", "", TABLE_METHOD_OID),
             _ => ("pg_class", "", INDEX_METHOD_OID),
         };
         let qualified_name = relation.format_qualified_name();
         let is_temporary = schema.starts_with(TEMPORARY_SCHEMA_PREFIX);
         fields.extend(build_fields!(
             oid = oid,
-            relname table_name tablename viewname = name,
+            relname table_name tablename viewname matviewname = name,
             identifier = if is_visible { quote_identifier(name) } else { qualified_name.clone() },
             qualified_identifier = qualified_name,
             relpersistence = if is_temporary { 't' } else { 'p' },
@@ -235,7 +240,11 @@ impl CatalogRows {
         );
         fields.extend(describe_size(column.column_type).into_iter().chain(constraints));
         self.add_row(
-            if relation.kind == 'i' { "pg_attribute" } else { "pg_attribute columns" },
+            if matches!(relation.kind, 'i' | 'm') {
+                "pg_attribute"
+            } else {
+                "pg_attribute columns"
+            },
             fields,
         );
     }
@@ -352,7 +361,8 @@ impl CatalogRows {
                 items.push(format!("{grantee}={letters}/{owner}"));
             }
         }
-        let mut fields = build_fields!(relowner = owner_oid, tableowner viewowner = owner_name);
+        let mut fields =
+            build_fields!(relowner = owner_oid, tableowner viewowner matviewowner = owner_name);
         fields.extend((items.len() > 1).then(|| ("relacl", format_array(items))));
         fields
     }

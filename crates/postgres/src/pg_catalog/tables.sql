@@ -129,7 +129,8 @@ CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid
     extrelocatable bool, extconfig oid[], extcondition text[]);
 CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
-CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
+CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, tablespace name,
+    hasindexes bool, ispopulated bool DEFAULT 't', definition text);
 CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts int2, partattrs int2vector,
     partclass oidvector);
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[],

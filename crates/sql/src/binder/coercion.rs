@@ -136,7 +136,7 @@ impl Binder<'_> {
                 if target.find_element_type().unwrap_or(target).is_character() {
                     reject_variable_elements(source)?;
                 }
-                return self.convert_in_zone(value, target, self.time_zone);
+                return self.convert_in_zone(value, target, self.time_zone.get());
             }
         };
         Ok(Typed::new(expression, target))

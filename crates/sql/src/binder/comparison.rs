@@ -240,7 +240,7 @@ impl Binder<'_> {
             Ok(adapt_literal(
                 self.resolve_unknown(candidate, left.sql_type)?,
                 &left,
-                self.time_zone,
+                self.time_zone.get(),
             ))
         });
         let candidates = candidates.collect::<Result<Vec<_>>>()?;
@@ -252,7 +252,7 @@ impl Binder<'_> {
             ));
         }
         if let [right] = &candidates[..] {
-            left = adapt_literal(left, right, self.time_zone);
+            left = adapt_literal(left, right, self.time_zone.get());
         }
         let mut common = left.sql_type;
         for candidate in &candidates {

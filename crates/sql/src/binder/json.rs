@@ -39,7 +39,7 @@ impl Binder<'_> {
         let source = value.sql_type;
         match (source, target) {
             _ if matches!(value.expression, Expr::Placeholder(_)) => {
-                self.convert_in_zone(value, target, self.time_zone)
+                self.convert_in_zone(value, target, self.time_zone.get())
             }
             (JSON, JSONB) => self.call_json_primitive("normalize_json", [value], JSONB),
             _ if source.is_json() && (target == JSON || target.is_character()) => {

@@ -204,7 +204,7 @@ impl Binder<'_> {
         };
         let text = self.convert_value(value, super::typed::TEXT)?.expression;
         let arguments =
-            vec![text, super::temporal_call::build_zone_literal(self.time_zone).expression];
+            vec![text, super::temporal_call::build_zone_literal(self.time_zone.get()).expression];
         Ok(Typed::new(InternalFunction::TryCast.build_call(arguments, &target.to_arrow())?, target))
     }
 

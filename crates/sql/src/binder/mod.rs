@@ -74,6 +74,7 @@ use self::catalog::get_result_oid;
 pub(crate) use self::decorrelation::{find_subquery, is_uncorrelated, needs_join};
 pub(crate) use self::domain::{list_identifying_columns, list_outer_columns};
 pub(crate) use self::grouping::list_grouped_columns;
+pub use self::query::set_query_zone;
 pub(crate) use self::row_identity::is_identity_window;
 use self::scope::{Relation, Scope, ScopeColumn};
 use self::typed::{SqlType, Typed};
@@ -90,7 +91,8 @@ const MAX_EXPRESSION_SIZE: usize = 10_000;
 pub(crate) struct Binder<'a> {
     state: &'a SessionState,
     resolver: &'a dyn TableResolver,
-    time_zone: TimeZone,
+    /// That of the session, or of the enclosing materialized view.
+    time_zone: Cell<TimeZone>,
     /// Present while parameter types are being inferred.
     parameter_types: Option<RefCell<Vec<Option<u32>>>>,
     used_qualifiers: RefCell<HashSet<String>>,
@@ -118,7 +120,7 @@ impl<'a> Binder<'a> {
         Self {
             state,
             resolver,
-            time_zone: resolver.get_time_zone(),
+            time_zone: resolver.get_time_zone().into(),
             parameter_types: parameter_types.map(RefCell::new),
             used_qualifiers: RefCell::default(),
             primary_keys: RefCell::default(),

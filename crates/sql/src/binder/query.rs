@@ -16,6 +16,14 @@ use super::scope::{Relation, Scope};
 use super::set_function::reject_set_calls;
 use super::typed::{INTEGER, Typed};
 use super::{Binder, build_error, build_unsupported_error, fail};
+use crate::{TimeZone, wrap_error};
+
+/// Makes the binder compute the subquery `query` in the time zone `zone_name`. No statement can
+/// have the clause that holds it.
+pub fn set_query_zone(query: &mut ast::Query, zone_name: &str) {
+    let value = ast::Expr::Identifier(zone_name.into());
+    query.settings = Some(vec![ast::Setting { key: "time_zone".into(), value }]);
+}
 
 impl Binder<'_> {
     pub(super) fn bind_query(&self, query: &ast::Query, parent: &Scope) -> Result<Relation> {
@@ -24,7 +32,15 @@ impl Binder<'_> {
 
     /// Binds a query in `FROM` or `WITH`, whose plan can have more columns than its result.
     pub(super) fn bind_table_query(&self, query: &ast::Query, parent: &Scope) -> Result<Relation> {
-        self.bind_query_with_scales(query, parent, self.returns_scales)
+        let outer_zone = self.time_zone.get();
+        if let Some([ast::Setting { value: ast::Expr::Identifier(zone), .. }]) =
+            query.settings.as_deref()
+        {
+            self.time_zone.set(TimeZone::parse_name(&zone.value).map_err(wrap_error)?);
+        }
+        let relation = self.bind_query_with_scales(query, parent, self.returns_scales);
+        self.time_zone.set(outer_zone);
+        relation
     }
 
     #[recursive::recursive]

@@ -297,7 +297,7 @@ impl Binder<'_> {
             }
             _ => return fail_undefined_function(NAME, &types),
         };
-        let zone = if sql_type == TIMESTAMP_TZ { self.time_zone } else { TimeZone::UTC };
+        let zone = if sql_type == TIMESTAMP_TZ { self.time_zone.get() } else { TimeZone::UTC };
         expressions.splice(3.., [build_zone_literal(zone).expression]);
         let list_type = DataType::new_list(sql_type.to_arrow(), true);
         let list = InternalFunction::Series.build_call(expressions, &list_type)?;

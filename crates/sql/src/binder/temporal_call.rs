@@ -56,7 +56,7 @@ impl Binder<'_> {
                 [value @ Typed { sql_type: SqlType::Scalar(Date | TimestampTz), .. }, template],
             ) => self.call_builtin(
                 "format_in_zone",
-                vec![value.clone(), template.clone(), build_zone_literal(self.time_zone)],
+                vec![value.clone(), template.clone(), build_zone_literal(self.time_zone.get())],
             ),
             ("overlaps", [_, _, _, _]) => {
                 self.test_overlap(self.resolve_unknown_instants(arguments)?)
@@ -95,7 +95,7 @@ impl Binder<'_> {
                 self.extract_field(name, field.clone(), value.clone())
             }
             ("date_trunc", [unit, value]) => {
-                return self.truncate_instant(unit, value, self.time_zone);
+                return self.truncate_instant(unit, value, self.time_zone.get());
             }
             ("date_trunc", [unit, value, zone])
                 if value.sql_type == TIMESTAMP_TZ
@@ -121,11 +121,12 @@ impl Binder<'_> {
             {
                 return self.add_constant_interval(instant.clone(), interval);
             }
-            let arguments = vec![instant.clone(), interval, build_zone_literal(self.time_zone)];
+            let arguments =
+                vec![instant.clone(), interval, build_zone_literal(self.time_zone.get())];
             self.call_builtin("add_in_zone", arguments)
         };
         let result = match (left.sql_type, operator, right.sql_type) {
-            _ if self.time_zone == TimeZone::UTC => return Ok(None),
+            _ if self.time_zone.get() == TimeZone::UTC => return Ok(None),
             (TIMESTAMP_TZ, Operator::Plus, INTERVAL) => add_interval(left, right.clone()),
             (INTERVAL, Operator::Plus, TIMESTAMP_TZ) => add_interval(right, left.clone()),
             (TIMESTAMP_TZ, Operator::Minus, INTERVAL) => {
@@ -260,7 +261,7 @@ impl Binder<'_> {
         let is_date = value.sql_type == SqlType::Scalar(Date);
         let is_float = name == "date_part";
         let has_date = matches!(value.sql_type, SqlType::Scalar(Date | Timestamp | TimestampTz));
-        let local_time = match self.time_zone {
+        let local_time = match self.time_zone.get() {
             TimeZone::UTC => value.clone(),
             _ => self.convert_to_local(value.clone())?,
         };
@@ -269,7 +270,7 @@ impl Binder<'_> {
             Some(call) => Typed::new(call, if is_float { DOUBLE_PRECISION } else { INTEGER }),
             None if value.sql_type == TIMESTAMP_TZ => self.call_builtin(
                 &format!("{name}_in_zone"),
-                vec![field, value, build_zone_literal(self.time_zone)],
+                vec![field, value, build_zone_literal(self.time_zone.get())],
             )?,
             None => self.call_builtin(name, vec![field, value])?,
         };

@@ -89,7 +89,7 @@ impl Binder<'_> {
                     || has_infinite_offset(&call.params.window_frame)
                     || self.has_zoned_frame(&call.params, &schema) =>
             {
-                build_framed_call(*call, exclusion, self.time_zone, self.state)
+                build_framed_call(*call, exclusion, self.time_zone.get(), self.state)
                     .map(|call| Transformed::yes(call.into()))
             }
             _ => Ok(Transformed::no(part)),
@@ -105,7 +105,7 @@ impl Binder<'_> {
     /// Returns whether the frame of `window` adds days or months in a time zone other than UTC.
     fn has_zoned_frame(&self, window: &WindowFunctionParams, schema: &DFSchema) -> bool {
         let has_days = |(_, offset): &(i8, ScalarValue)| matches!(offset, ScalarValue::IntervalMonthDayNano(Some(offset)) if offset.months != 0 || offset.days != 0);
-        self.time_zone != TimeZone::UTC
+        self.time_zone.get() != TimeZone::UTC
             && split_bounds(&window.window_frame).iter().any(has_days)
             && window.order_by[0]
                 .expr

@@ -1,8 +1,9 @@
-//! The grammar of `ALTER TABLE`, `ALTER VIEW` and `COMMENT`.
+//! The grammar of `ALTER TABLE`, `ALTER [MATERIALIZED] VIEW` and `COMMENT`.
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use rumordb_catalog::RelationKind;
 
 use super::cursor::refuse_statement;
 use super::identity::{IDENTITY_WORDS, UNSUPPORTED_OPTIONS, parse_sequence_options};
@@ -18,8 +19,8 @@ pub struct AlterStatement {
     pub command: &'static str,
     pub name: ast::ObjectName,
     pub if_exists: bool,
-    /// Whether the relation must be a view or a table. `ALTER TABLE` accepts both.
-    pub is_view: Option<bool>,
+    /// The kind that the relation must have. `ALTER TABLE` accepts all.
+    pub kind: Option<RelationKind>,
     pub actions: Vec<AlterAction>,
 }
 
@@ -57,16 +58,20 @@ pub(super) fn parse_alter_statement(parser: &mut Parser) -> ParserResult<Option<
     if consume_words(parser, "comment on") {
         return parse_comment(parser).map(Some);
     }
-    let mut commands = ["ALTER TABLE", "ALTER VIEW"].into_iter();
-    let Some(command) = commands.find(|command| consume_words(parser, command)) else {
+    let mut commands = [
+        ("ALTER TABLE", None),
+        ("ALTER VIEW", Some(RelationKind::View)),
+        ("ALTER MATERIALIZED VIEW", Some(RelationKind::MaterializedView)),
+    ]
+    .into_iter();
+    let Some((command, kind)) = commands.find(|(command, _)| consume_words(parser, command)) else {
         return Ok(None);
     };
     let if_exists = consume_words(parser, "if exists");
     consume_words(parser, "only");
     let name = parser.parse_object_name(false)?;
     let actions = parser.parse_comma_separated(parse_action)?;
-    let is_view = (command == "ALTER VIEW").then_some(true);
-    Ok(Some(Statement::Alter(AlterStatement { command, name, if_exists, is_view, actions })))
+    Ok(Some(Statement::Alter(AlterStatement { command, name, if_exists, kind, actions })))
 }
 
 fn parse_action(parser: &mut Parser) -> ParserResult<AlterAction> {
@@ -181,13 +186,14 @@ pub(super) fn parse_cascade(parser: &mut Parser) -> bool {
 }
 
 fn parse_comment(parser: &mut Parser) -> ParserResult<Statement> {
-    let Some(kind) =
-        ["table", "view", "column"].into_iter().find(|kind| consume_words(parser, kind))
-    else {
+    let kind = [RelationKind::Table, RelationKind::View, RelationKind::MaterializedView]
+        .into_iter()
+        .find(|kind| consume_words(parser, &kind.to_string()));
+    if kind.is_none() && !consume_words(parser, "column") {
         return Ok(refuse_statement(parser, "COMMENT on anything but a table, a view or a column"));
-    };
+    }
     let mut name = parser.parse_object_name(false)?;
-    let column = name.0.pop_if(|_| kind == "column");
+    let column = name.0.pop_if(|_| kind.is_none());
     let column = column.and_then(|part| part.as_ident().map(syntax::normalize_identifier));
     expect_words(parser, "is")?;
     let text = match parser.parse_value()?.value {
@@ -197,13 +203,12 @@ fn parse_comment(parser: &mut Parser) -> ParserResult<Statement> {
             None => return parser.expected("a string or NULL", parser.get_current_token().clone()),
         },
     };
-    let is_view = column.is_none().then_some(kind == "view");
     let actions = vec![AlterAction::SetComment(column, text)];
     Ok(Statement::Alter(AlterStatement {
         command: "COMMENT",
         name,
         if_exists: false,
-        is_view,
+        kind,
         actions,
     }))
 }

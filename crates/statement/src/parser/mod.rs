@@ -15,6 +15,7 @@ mod function;
 mod identity;
 mod lexer;
 mod maintenance;
+mod materialized_view;
 mod prepare;
 mod procedure;
 mod publication;
@@ -63,6 +64,9 @@ pub enum Statement {
     Store(StoreStatement),
     CreateTableAs(CreateTableAs),
     CreateTableLike(CreateTableLike),
+    CreateMaterializedView(CreateTableAs),
+    /// `REFRESH MATERIALIZED VIEW`.
+    RefreshView(ast::ObjectName),
     DeclareCursor(CursorDeclaration, Box<ast::Statement>),
     Fetch(FetchStatement),
     /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
@@ -115,6 +119,9 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
             return Ok(statement);
         }
         if let Some(statement) = alter_table::parse_alter_statement(parser)? {
+            return Ok(statement);
+        }
+        if let Some(statement) = materialized_view::parse_materialized_view_statement(parser)? {
             return Ok(statement);
         }
         if let Some(statement) = schema::parse_schema_statement(parser)? {

@@ -32,7 +32,7 @@ use std::sync::{Arc, Weak};
 use datafusion::sql::sqlparser::ast;
 use ddl::DdlPlan;
 use parking_lot::Mutex;
-use rumordb_catalog::{Catalog, CatalogTable};
+use rumordb_catalog::{Catalog, CatalogTable, RelationKind};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use crate::copy::{self, CopyFormat, CopyInPlan};
@@ -194,6 +194,12 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
         Statement::CreateTableLike(statement) => {
             return DdlPlan::build_create_table_like(statement).map(PlanKind::Ddl);
         }
+        Statement::CreateMaterializedView(statement) => {
+            return DdlPlan::build_create_materialized_view(statement).map(PlanKind::Ddl);
+        }
+        Statement::RefreshView(name) => {
+            return Ok(PlanKind::Ddl(DdlPlan::RefreshView(parser::syntax::get_table_name(&name)?)));
+        }
         Statement::DeclareCursor(declaration, query) => {
             return Ok(PlanKind::DeclareCursor(declaration, query.into()));
         }
@@ -209,6 +215,11 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
             let mut names = Vec::new();
             for table in tables {
                 let name = parser::syntax::get_table_name(&table)?;
+                if name_scope.get_relation(&name)?.get_kind() == RelationKind::MaterializedView
+                    && !is_full
+                {
+                    continue;
+                }
                 name_scope.get_table(&name)?;
                 names.extend(is_full.then_some(name));
             }
@@ -252,6 +263,10 @@ fn plan_statement(statement: Statement, name_scope: &NameScope) -> SqlResult<Pla
 pub fn find_table(catalog: &Catalog, name: &str) -> SqlResult<Arc<CatalogTable>> {
     match catalog.find_relation(name) {
         Some(table) if table.view.is_none() => Ok(table.clone()),
+        Some(view) if view.get_kind() == RelationKind::MaterializedView => Err(SqlError::new(
+            SqlState::WRONG_OBJECT_TYPE,
+            format!("cannot change materialized view \"{name}\""),
+        )),
         Some(_) => Err(SqlError::unsupported(format_args!("a write to view \"{name}\""))),
         None => Err(build_undefined_table_error(name)),
     }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use rumordb_catalog::{
-    Alteration, CatalogTable, ColumnSpecification, IndexDefinition, RelationName,
+    Alteration, CatalogTable, ColumnSpecification, IndexDefinition, RelationKind, RelationName,
 };
 use rumordb_transaction::TableUse;
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
@@ -45,7 +45,7 @@ impl Session {
             else {
                 break;
             };
-            plan.is_view.map_or(Ok(()), |is_view| check_kind(&table, is_view))?;
+            plan.kind.map_or(Ok(()), |kind| check_kind(&table, kind))?;
             self.require_ownership(&table)?;
             self.execute_action(&table, action).await?;
         }
@@ -75,7 +75,7 @@ impl Session {
             {
                 return Err(SqlError::unsupported("a change of the options of a view"));
             }
-            _ if table.view.is_some() => return check_kind(table, false),
+            _ if table.view.is_some() => return check_kind(table, RelationKind::Table),
             ActionPlan::SetParameters(parameters) => {
                 return self.set_storage_parameters(table, parameters);
             }
@@ -249,6 +249,11 @@ impl Session {
 
     /// Records the index, which each node then builds in the background. No result depends on it.
     pub(super) fn create_index(&mut self, plan: &CreateIndexPlan) -> SqlResult<()> {
+        let kind = self.get_name_scope().get_relation(&plan.table_name)?.get_kind();
+        refuse_features(&[(
+            kind == RelationKind::MaterializedView,
+            "an index on a materialized view",
+        )])?;
         let table = self.find_target_table(&plan.table_name)?;
         self.require_ownership(&table)?;
         let name = RelationName::new(&table.sql_name.schema, &plan.name);

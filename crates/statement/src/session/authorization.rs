@@ -9,7 +9,6 @@ use rumordb_catalog::{
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
-use super::ddl::get_kind_name;
 use crate::DATABASE_NAME;
 use crate::parser::ControlStatement;
 use crate::plan::query::BoundQuery;
@@ -114,7 +113,7 @@ impl Session {
         self.require_permission(
             &self.principal,
             |access| self.principal.is_owner(access, table),
-            |_| format!("must be owner of {} {}", get_kind_name(table.view.is_some()), table.name),
+            |_| format!("must be owner of {} {}", table.get_kind(), table.name),
         )
     }
 
@@ -191,7 +190,7 @@ impl Session {
             principal,
             |access| principal.has_privilege(access, table, privilege),
             |role| {
-                let kind = get_kind_name(table.view.is_some());
+                let kind = table.get_kind();
                 let subject = if role.is_empty() {
                     "the dropped owner of a view".into()
                 } else {

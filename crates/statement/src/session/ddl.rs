@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_catalog::{
     Catalog, CatalogChange, CatalogTable, ColumnSpecification, NewRelation, Privilege,
-    RelationName, SchemaPrivilege, TableDefinition, bind_ddl_to_statement,
+    RelationKind, RelationName, SchemaPrivilege, TableDefinition, bind_ddl_to_statement,
 };
 use rumordb_sql::ResultColumn;
 use rumordb_transaction::TableUse;
@@ -33,8 +33,13 @@ impl Session {
             DdlPlan::CreateTable { .. } | DdlPlan::CreateTableLike(_) => "CREATE TABLE",
             DdlPlan::CreateTableAs(_) => "CREATE TABLE AS",
             DdlPlan::CreateView(_) => "CREATE VIEW",
-            DdlPlan::Drop(DropPlan { is_view: true, .. }) => "DROP VIEW",
-            DdlPlan::Drop(_) => "DROP TABLE",
+            DdlPlan::CreateMaterializedView { .. } => "CREATE MATERIALIZED VIEW",
+            DdlPlan::RefreshView(_) => "REFRESH MATERIALIZED VIEW",
+            DdlPlan::Drop(plan) => match plan.kind {
+                RelationKind::Table => "DROP TABLE",
+                RelationKind::View => "DROP VIEW",
+                RelationKind::MaterializedView => "DROP MATERIALIZED VIEW",
+            },
             DdlPlan::Truncate(_) => "TRUNCATE TABLE",
             DdlPlan::Access(statement) => statement.get_command(),
             DdlPlan::RestoreCatalog(_) => "CALL",
@@ -51,7 +56,9 @@ impl Session {
         self.check_catalog_is_received()?;
         self.transaction.validator.check_new_tables_are_unchanged()?;
         self.snapshot.catalog = match plan {
-            DdlPlan::CreateTableAs(_) => self.get_catalog(),
+            DdlPlan::CreateTableAs(_)
+            | DdlPlan::CreateMaterializedView { .. }
+            | DdlPlan::RefreshView(_) => self.get_catalog(),
             _ => self.get_transaction_catalog(),
         };
         // Only an error before the first change can restart the statement on a newer catalog.
@@ -73,6 +80,10 @@ impl Session {
             }
             DdlPlan::CreateTableLike(plan) => self.create_similar_table(plan).await?,
             DdlPlan::CreateView(plan) => self.create_view(plan).await?,
+            DdlPlan::CreateMaterializedView { view, if_not_exists } => {
+                Box::pin(self.create_materialized_view(view, *if_not_exists)).await?
+            }
+            DdlPlan::RefreshView(name) => Box::pin(self.refresh_view(name)).await?,
             DdlPlan::Drop(plan) => self.drop_relations(plan).await?,
             DdlPlan::Access(statement) => self.change_access(statement).await?,
             DdlPlan::RestoreCatalog(json) => self.restore_catalog(json.clone()).await?,
@@ -178,10 +189,7 @@ impl Session {
         let columns = build_result_columns(&columns, &plan.column_names)?;
         let definition =
             build_result_table(name.name.clone(), columns, plan.options.distribution.clone())?;
-        // The query may have waited for its cut, or been planned on the catalog at that cut.
-        self.snapshot.restricted_catalog = None;
-        self.update_token_catalog().await?;
-        self.snapshot.catalog = self.get_catalog();
+        self.update_catalog_after_query().await?;
         if !self.check_name_is_free(&name.to_string(), plan.if_not_exists)? {
             return Ok(None);
         }
@@ -194,15 +202,23 @@ impl Session {
         self.fill_table(mapping.into(), source).await.map(Some)
     }
 
+    /// The query may have waited for its cut, or been planned on the catalog at that cut.
+    pub(super) async fn update_catalog_after_query(&mut self) -> SqlResult<()> {
+        self.snapshot.restricted_catalog = None;
+        self.update_token_catalog().await?;
+        self.snapshot.catalog = self.get_catalog();
+        Ok(())
+    }
+
     async fn drop_relations(&mut self, plan: &DropPlan) -> SqlResult<()> {
         self.join_visible_rows(&plan.names.iter().map(TableName::to_string).collect_vec()).await?;
         let (name_scope, mut relations) = (self.get_name_scope(), Vec::new());
+        let is_view = plan.kind != RelationKind::Table;
         for name in &plan.names {
-            let message =
-                format!("{} \"{}\" does not exist", get_kind_name(plan.is_view), name.name);
+            let message = format!("{} \"{}\" does not exist", plan.kind, name.name);
             match name_scope.get_relation(name) {
                 Ok(table) => {
-                    check_kind(&table, plan.is_view)?;
+                    check_kind(&table, plan.kind)?;
                     let schema = (table.sql_name.schema.as_str(), table.schema_id);
                     self.require_schema_privilege(schema, SchemaPrivilege::Ownership)
                         .or_else(|_| self.require_ownership(&table))?;
@@ -210,7 +226,7 @@ impl Session {
                 }
                 Err(error) if error.state != SqlState::UNDEFINED_TABLE => return Err(error),
                 Err(_)
-                    if plan.is_view
+                    if is_view
                         && let Err(error) = self.check_catalog_is_complete(DdlKind::Relation) =>
                 {
                     return Err(error);
@@ -219,13 +235,13 @@ impl Session {
                     let schemas = name_scope.list_candidate_schemas(name);
                     let names =
                         schemas.map(|schema| RelationName::new(schema, &name.name).to_string());
-                    self.scope.dropped_names.extend(names.filter(|_| !plan.is_view));
+                    self.scope.dropped_names.extend(names.filter(|_| !is_view));
                     self.add_notice(format!("{message}, skipping"))
                 }
                 Err(_) => return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)),
             }
         }
-        for table in relations.iter().filter(|table| !plan.is_view && !table.is_temporary()) {
+        for table in relations.iter().filter(|table| !is_view && !table.is_temporary()) {
             self.record_ddl_target(table, TableUse::Removal);
             self.scope.dropped_names.push(table.name.clone());
         }
@@ -265,7 +281,7 @@ impl Session {
 
     pub(super) fn find_target_table(&mut self, name: &TableName) -> SqlResult<Arc<CatalogTable>> {
         let table = self.get_name_scope().get_relation(name)?;
-        check_kind(&table, false).map(|()| table)
+        check_kind(&table, RelationKind::Table).map(|()| table)
     }
 
     /// Makes the commit depend on the rows that a query would see. `DROP` and `TRUNCATE` remove
@@ -367,14 +383,10 @@ impl Session {
     }
 }
 
-pub(super) fn check_kind(table: &CatalogTable, is_view: bool) -> SqlResult<()> {
-    if table.view.is_some() == is_view {
+pub(super) fn check_kind(table: &CatalogTable, kind: RelationKind) -> SqlResult<()> {
+    if table.get_kind() == kind {
         return Ok(());
     }
-    let message = format!("\"{}\" is not a {}", table.name, get_kind_name(is_view));
+    let message = format!("\"{}\" is not a {kind}", table.name);
     Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message))
-}
-
-pub(super) fn get_kind_name(is_view: bool) -> &'static str {
-    if is_view { "view" } else { "table" }
 }

@@ -112,6 +112,7 @@ impl Session {
                 query: ViewQuery { text: format!("{FUNCTION_TEXT_PREFIX}{text}"), dependencies },
                 has_owner_privileges: false,
                 has_dropped_owner: false,
+                materialized_zone: None,
                 changed_sources,
             }),
             privilege_id: replaced.as_ref().map(|replaced| replaced.privilege_id),

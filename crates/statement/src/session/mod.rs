@@ -23,6 +23,7 @@ mod identity;
 mod indexes;
 mod insert;
 mod key_list;
+mod materialized_views;
 mod memory;
 mod merge;
 mod missing_ddl;

@@ -430,7 +430,10 @@ impl Session {
     }
 
     /// Gathers what the engine needs from the session, and fills the system tables of `query`.
-    async fn build_query_request(&mut self, query: &BoundQuery) -> SqlResult<QueryRequest> {
+    pub(super) async fn build_query_request(
+        &mut self,
+        query: &BoundQuery,
+    ) -> SqlResult<QueryRequest> {
         let relations = [&query.stored_tables[..], &query.relations.views].concat();
         if query.conflict_table.is_some() || !relations.is_empty() {
             self.refresh_token(ReadKind::Scan, &relations).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use rumordb_catalog::{
-    Alteration, Catalog, CatalogTable, CatalogView, ColumnSpecification, NewRelation,
+    Alteration, Catalog, CatalogTable, CatalogView, ColumnSpecification, NewRelation, RelationKind,
     TableDefinition, ViewQuery,
 };
 use rumordb_sql::ResultColumn;
@@ -56,7 +56,7 @@ impl Session {
         let replaced = self.snapshot.catalog.find_relation_in(&name.schema, &name.name);
         let replaced = replaced.filter(|_| plan.may_replace).cloned();
         if let Some(replaced) = &replaced {
-            check_kind(replaced, true)?;
+            check_kind(replaced, RelationKind::View)?;
             self.require_ownership(replaced)?;
             check_view_columns(&replaced.definition.columns, &columns)?;
             self.change_catalog(|catalog| Ok(catalog.build_drop_mutation(replaced)))?;
@@ -87,6 +87,8 @@ impl Session {
                 query: ViewQuery { text, dependencies },
                 has_owner_privileges,
                 has_dropped_owner: false,
+                materialized_zone: (plan.is_materialized)
+                    .then(|| self.get_settings().get_time_zone().to_string()),
                 changed_sources,
             }),
             privilege_id: replaced.as_ref().map(|replaced| replaced.privilege_id),
@@ -158,13 +160,14 @@ impl Session {
         view: &CatalogTable,
         is_cascading: bool,
     ) -> SqlResult<()> {
+        let kind = view.get_kind();
         if !is_cascading {
             let message =
-                format!("cannot drop {object} because view \"{}\" depends on it", view.name);
+                format!("cannot drop {object} because {kind} \"{}\" depends on it", view.name);
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
-        self.add_notice(format!("drop cascades to view {}", view.name));
+        self.add_notice(format!("drop cascades to {kind} {}", view.name));
         Ok(())
     }
 

@@ -24,6 +24,7 @@ fn build_view(name: &RelationName, source: &CatalogTable) -> NewRelation {
         query: ViewQuery { text: format!("TABLE {}", source.name), dependencies },
         has_owner_privileges: true,
         has_dropped_owner: false,
+        materialized_zone: None,
         changed_sources: Default::default(),
     };
     let definition = TableDefinition { primary_key: vec![], ..build_definition(&name.to_string()) };

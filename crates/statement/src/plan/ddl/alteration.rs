@@ -1,7 +1,7 @@
 //! Plans `ALTER TABLE`, `ALTER VIEW` and `COMMENT`.
 
 use itertools::Itertools;
-use rumordb_catalog::ColumnSpecification;
+use rumordb_catalog::{ColumnSpecification, RelationKind};
 use rumordb_types::{ColumnType, SqlError, SqlResult};
 
 use super::{DdlPlan, ForeignKeyPlan, Redefinition, table};
@@ -14,7 +14,7 @@ pub struct AlterPlan {
     pub command: &'static str,
     pub name: TableName,
     pub if_exists: bool,
-    pub is_view: Option<bool>,
+    pub kind: Option<RelationKind>,
     pub actions: Vec<ActionPlan>,
 }
 
@@ -36,7 +36,7 @@ pub enum ActionPlan {
 
 impl DdlPlan {
     pub(in crate::plan) fn build_alter(statement: AlterStatement) -> SqlResult<Self> {
-        let AlterStatement { command, name, if_exists, is_view, actions } = statement;
+        let AlterStatement { command, name, if_exists, kind, actions } = statement;
         let mut plans = Vec::new();
         for action in actions {
             if let AlterAction::AddColumn { column, .. } = &action {
@@ -50,7 +50,7 @@ impl DdlPlan {
             command,
             name: syntax::get_table_name(&name)?,
             if_exists,
-            is_view,
+            kind,
             actions,
         }))
     }

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 pub use foreign_key::ForeignKeyPlan;
 use itertools::Itertools;
 pub use redefinition::{CreateTableLikePlan, Redefinition, build_similar_table, is_wider_number};
-use rumordb_catalog::TableDefinition;
+use rumordb_catalog::{RelationKind, TableDefinition};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::{build_unsupported_statement_error, refuse_features};
@@ -40,6 +40,12 @@ pub enum DdlPlan {
     CreateTableAs(CreateTableAsPlan),
     CreateTableLike(CreateTableLikePlan),
     CreateView(CreateViewPlan),
+    CreateMaterializedView {
+        view: CreateViewPlan,
+        if_not_exists: bool,
+    },
+    /// `REFRESH MATERIALIZED VIEW`.
+    RefreshView(TableName),
     Drop(DropPlan),
     Truncate(Vec<TableName>),
     Access(AccessStatement),
@@ -66,22 +72,23 @@ pub struct CreateTableAsPlan {
     pub options: TableOptions,
 }
 
-/// A `CREATE [OR REPLACE] VIEW`.
+/// A `CREATE [OR REPLACE | MATERIALIZED] VIEW`.
 pub struct CreateViewPlan {
     pub name: TableName,
     pub persistence: Persistence,
     /// The option `security_invoker`, if the statement has it.
     pub is_security_invoker: Option<bool>,
     pub may_replace: bool,
+    pub is_materialized: bool,
     pub column_names: Vec<String>,
     pub query: Arc<ast::Statement>,
     pub query_text: String,
 }
 
-/// A `DROP TABLE` or a `DROP VIEW`.
+/// A `DROP TABLE` or a `DROP [MATERIALIZED] VIEW`.
 pub struct DropPlan {
     pub names: Vec<TableName>,
-    pub is_view: bool,
+    pub kind: RelationKind,
     pub if_exists: bool,
     pub is_cascading: bool,
 }
@@ -123,6 +130,20 @@ impl DdlPlan {
         }))
     }
 
+    pub(super) fn build_create_materialized_view(statement: CreateTableAs) -> SqlResult<Self> {
+        let view = CreateViewPlan {
+            name: syntax::get_table_name(&statement.name)?,
+            persistence: Persistence::Permanent,
+            is_security_invoker: Some(false),
+            may_replace: false,
+            is_materialized: true,
+            column_names: statement.column_names,
+            query_text: syntax::format_node(&statement.query, parser::parse_query)?,
+            query: ast::Statement::Query(statement.query).into(),
+        };
+        Ok(Self::CreateMaterializedView { view, if_not_exists: statement.if_not_exists })
+    }
+
     pub(super) fn build_create_table_like(statement: CreateTableLike) -> SqlResult<Self> {
         Ok(Self::CreateTableLike(CreateTableLikePlan {
             name: syntax::get_table_name(&statement.name)?,
@@ -141,14 +162,19 @@ impl DdlPlan {
         match statement {
             ast::Statement::CreateView(view) if !view.materialized => plan_view(view),
             ast::Statement::Drop {
-                object_type: object_type @ (ObjectType::Table | ObjectType::View),
+                object_type:
+                    object_type @ (ObjectType::Table | ObjectType::View | ObjectType::MaterializedView),
                 if_exists,
                 names,
                 cascade,
                 ..
             } => Ok(Self::Drop(DropPlan {
                 names: list_distinct_names(&names)?,
-                is_view: object_type == ObjectType::View,
+                kind: match object_type {
+                    ObjectType::View => RelationKind::View,
+                    ObjectType::MaterializedView => RelationKind::MaterializedView,
+                    _ => RelationKind::Table,
+                },
                 if_exists,
                 is_cascading: cascade,
             })),
@@ -184,6 +210,7 @@ fn plan_view(view: ast::CreateView) -> SqlResult<DdlPlan> {
     Ok(DdlPlan::CreateView(CreateViewPlan {
         name: syntax::get_table_name(&view.name)?,
         may_replace: view.or_replace,
+        is_materialized: false,
         persistence: if view.temporary { Persistence::Session } else { Persistence::Permanent },
         is_security_invoker: parse_view_options(&view.options)?,
         column_names: column_names.collect(),

@@ -107,6 +107,8 @@ pub struct BoundQuery {
     pub uses_table_sizes: bool,
     /// Whether the plan depends on [`QueryContext::completeness`].
     pub uses_completeness: bool,
+    /// The name of the first function in it that depends on the session or the time.
+    pub session_function: Option<String>,
     /// The index of the column in which the plan returns process ids, and the signal for them.
     pub signal_call: Option<(usize, Signal)>,
     /// The calls of `set_config`, which the session must apply.
@@ -177,6 +179,7 @@ impl QueryContext {
             catalog_table_names: resolver.catalog_table_names.into_inner(),
             uses_table_sizes: resolver.uses_table_sizes.get(),
             uses_completeness: resolver.uses_completeness.get(),
+            session_function: resolver.session_function.into_inner(),
             signal_call,
             setting_changes,
             setting_query,
@@ -276,6 +279,7 @@ struct Resolver<'a> {
     catalog_table_names: RefCell<Vec<String>>,
     uses_table_sizes: Cell<bool>,
     uses_completeness: Cell<bool>,
+    session_function: OnceCell<String>,
 }
 
 impl<'a> Resolver<'a> {
@@ -290,6 +294,7 @@ impl<'a> Resolver<'a> {
             catalog_table_names: RefCell::default(),
             uses_table_sizes: Cell::new(false),
             uses_completeness: Cell::new(false),
+            session_function: OnceCell::new(),
         }
     }
 
@@ -423,6 +428,7 @@ impl TableResolver for Resolver<'_> {
             }
             ("current_database" | "current_catalog", []) => Ok(DATABASE_NAME.to_owned()),
             ("current_schema", []) => {
+                self.session_function.get_or_init(|| name.to_owned());
                 let text = self.context.name_scope.search_path.schemas.first().cloned();
                 return Some(Ok(Parameter { column_type, text }));
             }
@@ -430,6 +436,7 @@ impl TableResolver for Resolver<'_> {
             ("pg_advisory_unlock_all", []) => Ok(String::new()),
             _ => return None,
         };
+        self.session_function.get_or_init(|| name.to_owned());
         Some(text.map(|text| Parameter { column_type, text: Some(text) }))
     }
 }

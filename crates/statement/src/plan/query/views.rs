@@ -12,7 +12,7 @@ use itertools::Itertools;
 use rumordb_catalog::{
     CatalogTable, CatalogView, PUBLIC_SCHEMA, Privilege, RelationName, SchemaPrivilege,
 };
-use rumordb_sql::{BARRIER_MARKER, FENCE_MARKER, SqlFunction};
+use rumordb_sql::{BARRIER_MARKER, FENCE_MARKER, SqlFunction, set_query_zone};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::QueryContext;
@@ -84,6 +84,7 @@ pub(super) fn expand_views(
         context,
         relations: Relations::default(),
         open_views: Vec::new(),
+        materialized_owner: None,
         byte_count: 0,
     };
     let mut schemas_by_qualifier = BTreeMap::<String, BTreeSet<String>>::new();
@@ -167,6 +168,9 @@ pub(super) struct ViewExpander<'a> {
     pub relations: Relations,
     /// The full names of the views and functions whose definitions enclose the current position.
     pub open_views: Vec<String>,
+    /// The owner of the innermost materialized view around the current position. Functions and
+    /// `security_invoker` views read with its privileges, in place of the session's.
+    materialized_owner: Option<Principal>,
     byte_count: usize,
 }
 
@@ -199,9 +203,18 @@ impl ViewExpander<'_> {
         let owner =
             view.has_owner_privileges.then(|| Principal::from_owner(access, relation.owner));
         let read_counts = (self.relations.reads.len(), self.relations.system_reads.len());
-        // As in PostgreSQL, the invoker is the session's role also inside a view of another owner.
-        let inner_reader = owner.as_ref().unwrap_or(&self.context.principal);
-        let subquery = self.expand_definition(relation, view, inner_reader)?;
+        // As in PostgreSQL, the invoker stays the same inside a plain view of another owner.
+        let outer_owner = self.materialized_owner.clone();
+        let inner_reader =
+            owner.as_ref().or(outer_owner.as_ref()).unwrap_or(&self.context.principal);
+        if view.materialized_zone.is_some() {
+            self.materialized_owner = Some(inner_reader.clone());
+        }
+        let mut subquery = self.expand_definition(relation, view, inner_reader)?;
+        self.materialized_owner = outer_owner;
+        if let Some(zone) = &view.materialized_zone {
+            set_query_zone(&mut subquery, zone);
+        }
         let marker = owner.map(|_| match self.can_read_directly(read_counts) {
             true => FENCE_MARKER,
             false => BARRIER_MARKER,
@@ -253,7 +266,7 @@ impl ViewExpander<'_> {
                 && system_reads[system_read_count..].iter().all(|(table, _)| table.is_public())
     }
 
-    /// Resolves the tables in `query`, the body of `function`, as those of the session's own query.
+    /// Resolves the tables in `query`, the body of `function`, as those of a query of the invoker.
     ///
     /// Below a view with its owner's privileges, the search path and the temporary tables of the reader
     /// must not choose a table, because its rows can decide what the view shows.
@@ -262,7 +275,9 @@ impl ViewExpander<'_> {
         function: &CatalogTable,
         query: &mut ast::Query,
     ) -> SqlResult<()> {
-        let QueryContext { name_scope, principal, .. } = self.context;
+        let (QueryContext { name_scope, principal, .. }, owner) =
+            (self.context, self.materialized_owner.clone());
+        let principal = owner.as_ref().unwrap_or(principal);
         let catalog = &name_scope.catalog;
         let is_in_owner_view = (self.open_views.iter())
             .filter_map(|name| catalog.find_relation(name)?.view.as_ref())
@@ -287,7 +302,8 @@ impl ViewExpander<'_> {
                 ))
                 .with_hint("Qualify the table with its schema in the body of the function."));
             }
-            self.relations.body_relations.push(relation.clone());
+            // The reader of a materialized view needs no `USAGE` on the schemas below it.
+            self.relations.body_relations.extend(owner.is_none().then(|| relation.clone()));
             self.resolve_relation(factor, &name, relation, None, principal)
         })
     }
