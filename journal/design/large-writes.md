@@ -45,3 +45,16 @@ key: every block's range of keys covered all others, so each replica probed ever
 
 Each `WHEN` clause becomes an `UPDATE`, `DELETE` or `INSERT` whose condition excludes the earlier clauses. All read one cut before any writes. One outer join with
 a `CASE` would read the source once, but would need its own analysis of increments, checks, defaults and observed rows. A nondeterministic source is evaluated first, so that the clauses agree.
+
+## Reading writes that are too few to be staged
+
+A dbt increment of 300,000 rows failed with `53200` on nodes of 512 MiB. dbt fills a temporary table and reads it in the same transaction. For that read, the session decoded its compressed
+blocks into a hash table of `Value`s, copied the rows into the plan, and each task decoded them again. That is several hundred bytes for each row, which the commit itself never needs.
+
+| option | why not |
+| --- | --- |
+| stage from a lower size | More `UPDATE`s would copy their table, and fail with `55006` beside writers. |
+| send the blocks as they are | It serves only inserts with distinct keys, and not an `UPDATE` that the transaction reads. |
+| **index one hash slice of the keys at a time, and send segments** | chosen. A slice takes a sixteenth of the pool, and costs one pass over the keys of all writes. |
+
+A lookup by key indexes only its own keys once a whole index would take a third of the pool, so each such lookup costs one pass. The slices are not kept for the transaction's next query.

@@ -33,6 +33,6 @@ pub use validator::{
     CommitValidator, TableUse, build_replacement_error, find_same_table, redirects_writes,
 };
 pub use write_set::{
-    MAX_TRANSACTION_BYTES, TableIndex, WriteSet, check_transaction_size, measure_blocks,
-    measure_operations, visit_block,
+    KeySelection, MAX_TRANSACTION_BYTES, TableIndex, WriteSet, check_transaction_size,
+    measure_blocks, measure_operations, visit_block,
 };

@@ -1,13 +1,15 @@
 //! The writes of an open transaction, and their effect on what it reads.
 //!
 //! Appending costs nothing beyond the mutation itself. Only when the transaction reads a table that
-//! it has written are that table's writes indexed by key, incrementally.
+//! it has written are that table's writes indexed by key, incrementally. An index takes several times
+//! the memory of its writes, so a statement indexes only a [`KeySelection`] of many writes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_segment::{Segment, VECTOR_SIZE};
+use rumordb_types::hash::{hash_columns, hash_key};
 use rumordb_types::provenance::measure_values;
 use rumordb_types::{
     Assignment, Block, Mutation, MutationBody, Operation, SqlError, SqlResult, SqlState, TableId,
@@ -38,7 +40,27 @@ pub struct TableIndex {
     /// The size of the indexed writes, with blocks decoded.
     byte_count: usize,
     reservation: Reservation,
+    /// The keys that it has, or `None` for all.
+    selection: Option<Arc<KeySelection>>,
     keys: HashMap<Row, KeyState>,
+}
+
+/// A subset of the primary keys of a table, by their hashes.
+pub enum KeySelection {
+    /// The keys with these hashes.
+    Hashes(HashSet<u64>),
+    /// The keys whose hash modulo `count` is `index`.
+    #[expect(missing_docs, reason = "the variant describes them")]
+    Slice { index: u64, count: u64 },
+}
+
+impl KeySelection {
+    fn contains_hash(&self, hash: u64) -> bool {
+        match self {
+            Self::Hashes(hashes) => hashes.contains(&hash),
+            Self::Slice { index, count } => hash % count == *index,
+        }
+    }
 }
 
 enum KeyState {
@@ -110,15 +132,8 @@ impl WriteSet {
         format_value: ValueFormatter,
     ) -> (TableIndex, Vec<Mutation>, usize) {
         let index = self.indexes.remove(&schema.id);
-        let mut index =
-            index.filter(|index| index.schema == *schema).unwrap_or_else(|| TableIndex {
-                schema: schema.clone(),
-                format_value,
-                mutation_count: 0,
-                byte_count: 0,
-                reservation: Reservation::default(),
-                keys: HashMap::new(),
-            });
+        let mut index = (index.filter(|index| index.schema == *schema))
+            .unwrap_or_else(|| TableIndex::new(schema, format_value, None));
         let (indexed, missing) = self.mutations.split_at(index.mutation_count);
         let byte_count = self.get_byte_count() - indexed.last().map_or(0, |entry| entry.1);
         let mutations = missing.iter().map(|(mutation, _)| mutation);
@@ -127,13 +142,89 @@ impl WriteSet {
         (index, mutations.cloned().collect(), byte_count)
     }
 
-    /// Stores the index that [`Self::take_index`] returned, once it has all mutations.
+    /// Does the same for a new index of the keys in `selection`, and discards that of all keys.
+    pub fn take_partial_index(
+        &mut self,
+        schema: &Arc<TableSchema>,
+        format_value: ValueFormatter,
+        selection: KeySelection,
+    ) -> (TableIndex, Vec<Mutation>, usize) {
+        self.indexes.remove(&schema.id);
+        let select_writes = |mutation: &Mutation| match &mutation.body {
+            MutationBody::Operations(operations) => {
+                let is_selected = |operation: &&Operation| {
+                    selection.contains_hash(hash_key(operation.iter_key(&mutation.schema)))
+                };
+                let operations = operations.iter().filter(is_selected).cloned().collect();
+                Mutation {
+                    schema: mutation.schema.clone(),
+                    body: MutationBody::Operations(operations),
+                }
+            }
+            MutationBody::Blocks(_) => mutation.clone(),
+        };
+        let mutations = self.list_mutations(schema.id).map(select_writes).collect();
+        (TableIndex::new(schema, format_value, Some(selection)), mutations, self.get_byte_count())
+    }
+
+    /// Returns the approximate size of an index of the writes to a table, with their resolved rows: of
+    /// those that its stored index lacks, or with `includes_indexed` of all.
+    pub fn estimate_index_size(
+        &self,
+        schema: &Arc<TableSchema>,
+        includes_indexed: bool,
+    ) -> SqlResult<usize> {
+        let index = self
+            .indexes
+            .get(&schema.id)
+            .filter(|index| !includes_indexed && index.schema == *schema);
+        let missing = self.mutations[index.map_or(0, |index| index.mutation_count)..].iter();
+        let row_size = measure_entry(schema) + schema.columns.len() * size_of::<Value>();
+        let measure_block = |block: &Block| {
+            let segment = Segment::open_bytes(block.segment.clone())?;
+            let row_bytes = segment.get_row_count() * (row_size + size_of::<Operation>());
+            Ok(row_bytes + segment.get_value_byte_count() as usize)
+        };
+        (missing.filter(|(mutation, _)| mutation.schema.id == schema.id))
+            .map(|(mutation, _)| match &mutation.body {
+                MutationBody::Operations(operations) => {
+                    Ok(measure_operations(operations) + operations.len() * row_size)
+                }
+                MutationBody::Blocks(blocks) => blocks.iter().map(measure_block).sum(),
+            })
+            .sum()
+    }
+
+    /// Stores the index that [`Self::take_index`] returned, once it has all mutations. Discards a partial one.
     pub fn store_index(&mut self, table: TableId, index: TableIndex) {
-        self.indexes.insert(table, index);
+        if index.selection.is_none() {
+            self.indexes.insert(table, index);
+        }
     }
 }
 
+/// Returns the size of one key in an index. It has a copy of the key, and a hash table that grows exists in two sizes.
+fn measure_entry(schema: &TableSchema) -> usize {
+    3 * size_of::<(Row, KeyState)>() + schema.primary_key.len() * size_of::<Value>()
+}
+
 impl TableIndex {
+    fn new(
+        schema: &Arc<TableSchema>,
+        format_value: ValueFormatter,
+        selection: Option<KeySelection>,
+    ) -> Self {
+        Self {
+            schema: schema.clone(),
+            format_value,
+            mutation_count: 0,
+            byte_count: 0,
+            reservation: Reservation::default(),
+            selection: selection.map(Arc::new),
+            keys: HashMap::new(),
+        }
+    }
+
     /// Applies `mutation`, which follows the indexed ones. `schema` has the current columns of the table.
     pub fn add_writes(
         &mut self,
@@ -141,7 +232,7 @@ impl TableIndex {
         schema: &TableSchema,
         mutation: Mutation,
     ) -> SqlResult<()> {
-        let source = &mutation.schema;
+        let (source, selection) = (&mutation.schema, self.selection.clone());
         let mut add_converted = |mut operations: Vec<Operation>| {
             if **source != *schema {
                 convert_rows(&mut operations, source, schema);
@@ -150,9 +241,9 @@ impl TableIndex {
         };
         match mutation.body {
             MutationBody::Operations(operations) => add_converted(operations),
-            MutationBody::Blocks(blocks) => blocks
-                .into_iter()
-                .try_for_each(|block| visit_block(source, block, &mut add_converted)),
+            MutationBody::Blocks(blocks) => blocks.into_iter().try_for_each(|block| {
+                visit_selected_rows(source, block, selection.as_deref(), &mut add_converted)
+            }),
         }
     }
 
@@ -223,10 +314,8 @@ impl TableIndex {
         schema: &TableSchema,
         operations: Vec<Operation>,
     ) -> SqlResult<()> {
-        // An entry has a copy of its key, and a hash table that grows exists in two sizes.
-        let entry_size =
-            3 * size_of::<(Row, KeyState)>() + schema.primary_key.len() * size_of::<Value>();
-        self.byte_count += measure_operations(&operations) + operations.len() * entry_size;
+        self.byte_count +=
+            measure_operations(&operations) + operations.len() * measure_entry(schema);
         check_transaction_size(self.byte_count)?;
         self.reservation.resize_buffer(pool, self.byte_count)?;
         operations.into_iter().try_for_each(|operation| self.add_operation(schema, operation))
@@ -261,13 +350,35 @@ impl TableIndex {
 pub fn visit_block(
     schema: &TableSchema,
     block: Block,
+    visit: impl FnMut(Vec<Operation>) -> SqlResult<()>,
+) -> SqlResult<()> {
+    visit_selected_rows(schema, block, None, visit)
+}
+
+/// Does the same for the rows whose keys are in `selection`, or for all.
+fn visit_selected_rows(
+    schema: &TableSchema,
+    block: Block,
+    selection: Option<&KeySelection>,
     mut visit: impl FnMut(Vec<Operation>) -> SqlResult<()>,
 ) -> SqlResult<()> {
     let segment = Segment::open_bytes(block.segment)?;
     let columns = schema.columns.iter().map(|column| (column.id, column.column_type)).collect_vec();
+    let key_columns = schema.primary_key.iter().map(|&index| columns[index]).collect_vec();
     let row_count = segment.get_row_count();
     for start in (0..row_count).step_by(VECTOR_SIZE) {
-        let arrays = segment.read_rows(&columns, start..row_count.min(start + VECTOR_SIZE))?;
+        let rows = start..row_count.min(start + VECTOR_SIZE);
+        let arrays = match selection {
+            None => segment.read_rows(&columns, rows)?,
+            Some(selection) => {
+                let hashes = hash_columns(&segment.read_rows(&key_columns, rows)?)?;
+                let positions = hashes.into_iter().positions(|hash| selection.contains_hash(hash));
+                segment.take_rows(
+                    &columns,
+                    &positions.map(|position| (start + position) as u32).collect_vec(),
+                )?
+            }
+        };
         let operations = read_rows(&arrays)?.into_iter().map(|row| {
             if block.may_replace { Operation::Insert { row } } else { Operation::InsertNew { row } }
         });

@@ -66,9 +66,7 @@ def test_view_is_current_and_reads_kept_aggregates(start_cluster):
 
 
 def test_notice_names_the_tables_that_each_read_scans(shared_connection):
-    statement = (
-        "CREATE MATERIALIZED VIEW IF NOT EXISTS last_ids (id) AS SELECT id FROM events WHERE id > 198"
-    )
+    statement = "CREATE MATERIALIZED VIEW IF NOT EXISTS last_ids (id) AS SELECT id FROM events WHERE id > 198"
     [notice] = run_with_notices(shared_connection, statement)
     assert notice.endswith('no snapshot; each read computes it from the rows of "events"')
     assert run_with_notices(shared_connection, statement) == [
@@ -138,12 +136,20 @@ def test_statements_distinguish_it_from_a_view_and_a_table(shared_connection):
     query = "SELECT matviewname, matviewowner, ispopulated, definition FROM pg_matviews WHERE schemaname = 'reports'"
     [(*fields, definition)] = fetch_rows(connection, query)
     assert fields == ["second", "rumordb", True]
-    assert fetch_rows(connection, definition) == fetch_rows(connection, "TABLE reports.second") == [(1,)]
-    query = "SELECT relkind, obj_description(oid, 'pg_class') FROM pg_class WHERE relname = 'second'"
+    assert (
+        fetch_rows(connection, definition)
+        == fetch_rows(connection, "TABLE reports.second")
+        == [(1,)]
+    )
+    query = (
+        "SELECT relkind, obj_description(oid, 'pg_class') FROM pg_class WHERE relname = 'second'"
+    )
     assert fetch_rows(connection, query) == [("m", "ids")]
     assert fetch_rows(connection, "SELECT FROM pg_views WHERE viewname = 'second'") == []
     assert_fails(connection, "DROP TABLE products", "2BP01", 'materialized view "reports.second"')
-    connection.execute("DROP MATERIALIZED VIEW IF EXISTS reports.second, missing; DROP TABLE products")
+    connection.execute(
+        "DROP MATERIALIZED VIEW IF EXISTS reports.second, missing; DROP TABLE products"
+    )
 
 
 def test_readers_share_its_privileges_and_time_zone_also_after_a_restore(start_cluster, tmp_path):
@@ -160,7 +166,9 @@ def test_readers_share_its_privileges_and_time_zone_also_after_a_restore(start_c
            FROM invoked JOIN list_ids() USING (id) GROUP BY 1""",
         "GRANT SELECT ON days, invoked TO analyst",
     )
-    for current in (cluster, back_up_and_restore(cluster, start_cluster, tmp_path)):
+    restored = start_cluster(node_count=1)
+    back_up_and_restore(cluster, restored, tmp_path / "backup")
+    for current in (cluster, restored):
         analyst = current.connect(role="analyst")
         query = "SELECT day, last_time::date FROM days"
         assert fetch_rows(analyst, query) == [(date(2026, 3, 2), date(2026, 3, 1))]

@@ -35,7 +35,7 @@ pub use self::difference::CutDifference;
 use self::filter::Filter;
 pub(crate) use self::filter::evaluate_predicate;
 pub(crate) use self::indexing::maintain_indexes;
-pub use self::overlay::TableOverlay;
+pub use self::overlay::{EncodedWrites, TableOverlay};
 pub use self::pruning::ScanPruner;
 use self::reader::ScanProgram;
 use self::top_rows::TopRows;

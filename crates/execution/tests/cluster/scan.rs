@@ -115,12 +115,10 @@ async fn scan_reads_its_cut_its_overlay_and_new_columns() {
     assert_eq!(rows.iter().map(|row| &row[3]).collect_vec(), [&Value::Null; 99]);
 
     let replaced_row = vec![Value::Integer(30), Value::Null, Value::Null];
-    let overlay = TableOverlay {
-        difference: None,
-        staging_cut: None,
-        rows: vec![replaced_row.clone(), build_row(500)],
-        deleted_keys: vec![vec![Value::Integer(20)]],
-    };
+    let (rows, deleted_keys) = ([&replaced_row, &build_row(500)], [&vec![Value::Integer(20)]]);
+    let writes =
+        rumordb_execution::EncodedWrites::encode(&fixture.table, &rows, &deleted_keys).unwrap();
+    let overlay = TableOverlay { writes: vec![writes], ..TableOverlay::default() };
     fixture.rows.extend([(30, replaced_row), (500, build_row(500))]);
     fixture.rows.remove(&20);
     let scan = build_filtered_scan(&fixture.table, &[]).with_overlay(Arc::new(overlay));

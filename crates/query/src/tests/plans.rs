@@ -205,12 +205,10 @@ async fn skew_handling_balances_bytes_and_the_combiner_reduces_them() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn query_sees_the_start_time_and_the_writes_of_its_transaction() {
     let tables = generate_tables(1);
-    let overlay = TableOverlay {
-        difference: None,
-        staging_cut: None,
-        rows: vec![build_row(1), build_row(5000)],
-        deleted_keys: vec![vec![Value::Integer(0)]],
-    };
+    let (rows, deleted_keys) = ([&build_row(1), &build_row(5000)], [&vec![Value::Integer(0)]]);
+    let writes =
+        rumordb_execution::EncodedWrites::encode(&tables[0].0, &rows, &deleted_keys).unwrap();
+    let overlay = TableOverlay { writes: vec![writes], ..TableOverlay::default() };
     let request = QueryRequest {
         start_time: DateTime::from_timestamp(86_400, 0),
         uncommitted: HashMap::from([(tables[0].0.id, Arc::new(overlay))]),

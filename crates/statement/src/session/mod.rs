@@ -29,6 +29,7 @@ mod merge;
 mod missing_ddl;
 mod modify;
 mod outcome;
+mod own_writes;
 mod parquet_export;
 mod preparation;
 mod read;

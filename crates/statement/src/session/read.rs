@@ -9,15 +9,13 @@ use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rumordb_catalog::{CatalogTable, Privilege};
-use rumordb_execution::TableOverlay;
 use rumordb_query::QueryRequest;
 use rumordb_replication::ReadPlan;
 use rumordb_sql::convert_error;
-use rumordb_transaction::{Access, RowReservation, TableIndex};
+use rumordb_transaction::{Access, RowReservation};
 use rumordb_types::hash::hash_key;
-use rumordb_types::provenance::measure_values;
 use rumordb_types::{
-    Cut, Distribution, PartitionId, SqlError, SqlResult, SqlState, TableId, TableSchema, Value,
+    Cut, Distribution, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
 use super::cut::{LATE_REPLY_TIME, ReadKind};
@@ -27,7 +25,7 @@ use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
 use crate::plan::query::{BoundQuery, QueryContext, SettingChange};
 use crate::system::{self, SystemTable, TableSizes};
-use crate::values::{Row, build_batch, format_value, read_rows};
+use crate::values::{Row, build_batch, read_rows};
 
 /// The time after which a key lookup fails with SQLSTATE 58R01.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -247,7 +245,7 @@ impl Session {
         if self.transaction.writes.get_mutation_count() == 0 {
             return self.read_stored_rows(table, keys, kind, shrink_row).await;
         }
-        let mut index = self.take_write_index(schema).await?;
+        let mut index = self.take_index_of_keys(schema, keys).await?;
         let stored_keys: Vec<_> =
             keys.iter().filter(|key| index.needs_stored_row(key)).cloned().collect();
         // The index keeps the rows of written keys for later statements.
@@ -333,7 +331,7 @@ impl Session {
         Ok(rows)
     }
 
-    async fn read_stored_rows(
+    pub(super) async fn read_stored_rows(
         &mut self,
         table: &Arc<CatalogTable>,
         keys: &[Row],
@@ -413,20 +411,6 @@ impl Session {
         let version =
             system::fetch_catalog_version(replication, &read_plan, partition, names).await?;
         self.check_catalog_version(&version, names).await
-    }
-
-    /// Returns the index of the transaction's writes to a table. The caller stores it again.
-    async fn take_write_index(&mut self, schema: &Arc<TableSchema>) -> SqlResult<TableIndex> {
-        let (mut index, mutations, byte_count) =
-            self.transaction.writes.take_index(schema, format_value);
-        let (node, schema) = (self.node.clone(), schema.clone());
-        let add_writes = move || {
-            for mutation in mutations {
-                index.add_writes(&node, &schema, mutation)?;
-            }
-            Ok(index)
-        };
-        self.node.run_conversion(byte_count, add_writes).await
     }
 
     /// Gathers what the engine needs from the session, and fills the system tables of `query`.
@@ -523,58 +507,4 @@ impl Session {
             }
         })
     }
-
-    async fn build_overlays(
-        &mut self,
-        tables: &[Arc<CatalogTable>],
-    ) -> SqlResult<HashMap<TableId, Arc<TableOverlay>>> {
-        let mut overlays = HashMap::new();
-        for table in tables {
-            let id = table.schema.id;
-            if overlays.contains_key(&id) || self.transaction.writes.get_mutation_count() == 0 {
-                continue;
-            }
-            let mut index = self.take_write_index(&table.schema).await?;
-            let keys = index.list_relative_keys();
-            let stored_rows =
-                self.read_stored_rows(table, &keys, ReadKind::KeyLookup, |_, _| {}).await?;
-            index.reserve_rows(&self.node, keys.iter().zip(&stored_rows))?;
-            let byte_count =
-                index.get_key_count() * table.schema.columns.len() * size_of::<Value>();
-            let schema = table.schema.clone();
-            let build_overlay = move || {
-                for (key, stored_row) in keys.iter().zip(stored_rows) {
-                    index.resolve_row(&schema, key, stored_row)?;
-                }
-                Ok((build_table_overlay(&index)?, index))
-            };
-            let (overlay, index) = self.node.run_conversion(byte_count, build_overlay).await?;
-            let overlay =
-                TableOverlay { staging_cut: self.find_staging_cut(id).cloned(), ..overlay };
-            let has_writes = index.get_key_count() > 0 || overlay.staging_cut.is_some();
-            overlays.extend(has_writes.then(|| (id, Arc::new(overlay))));
-            self.transaction.writes.store_index(id, index);
-        }
-        Ok(overlays)
-    }
-}
-
-/// Returns the rows that replace stored ones in a scan. All relative keys of `index` must be resolved.
-///
-/// Fails with SQLSTATE 53200 unless the process has room for the copies of their texts and byte
-/// strings: in the plan, in its encoding, and in each task that decodes it.
-fn build_table_overlay(index: &TableIndex) -> SqlResult<TableOverlay> {
-    /// The check itself allows for four copies.
-    const COPY_FACTOR: usize = 2;
-    let rows = index.list_rows().filter_map(|(_, row)| row);
-    let byte_count: usize = rows.map(|row| measure_values(row) - size_of_val(&row[..])).sum();
-    rumordb_sql::check_allocation(COPY_FACTOR * byte_count)?;
-    let mut overlay = TableOverlay::default();
-    for (key, row) in index.list_rows() {
-        match row {
-            Some(row) => overlay.rows.push(row.clone()),
-            None => overlay.deleted_keys.push(key.clone()),
-        }
-    }
-    Ok(overlay)
 }
