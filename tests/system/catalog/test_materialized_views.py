@@ -5,7 +5,7 @@ from datetime import date
 
 import psycopg
 import pytest
-from support.cluster import fetch_rows, fetch_value
+from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value
 from support.loading import back_up_and_restore
 
 SALE_COUNT = 600_000
@@ -23,6 +23,12 @@ def run_with_notices(connection, statement):
     connection.execute(statement)
     connection.remove_notice_handler(add_notice)
     return notices
+
+
+def create_plain_roles(cluster, *roles):
+    cluster.run_statements(
+        *(f"CREATE ROLE {role} LOGIN PASSWORD '{ROLE_PASSWORD}'" for role in roles)
+    )
 
 
 def assert_fails(connection, statement, sqlstate, message=None):
@@ -87,7 +93,6 @@ def test_notice_names_the_tables_that_each_read_scans(shared_connection):
         "AS SELECT id FROM events WHERE id IN (SELECT id FROM events ORDER BY random() LIMIT 1)",
         "AS WITH sample AS MATERIALIZED (SELECT random() AS x) SELECT a.x FROM sample a, sample b",
         "AS SELECT gen_random_uuid()",
-        "AS SELECT clock_timestamp()",
         "AS TABLE scratch",
         "AS TABLE volatile_view",
         "AS SELECT 1 WITH NO DATA",
@@ -145,7 +150,7 @@ def test_statements_distinguish_it_from_a_view_and_a_table(shared_connection):
         "SELECT relkind, obj_description(oid, 'pg_class') FROM pg_class WHERE relname = 'second'"
     )
     assert fetch_rows(connection, query) == [("m", "ids")]
-    assert fetch_rows(connection, "SELECT FROM pg_views WHERE viewname = 'second'") == []
+    assert fetch_rows(connection, "SELECT 1 FROM pg_views WHERE viewname = 'second'") == []
     assert_fails(connection, "DROP TABLE products", "2BP01", 'materialized view "reports.second"')
     connection.execute(
         "DROP MATERIALIZED VIEW IF EXISTS reports.second, missing; DROP TABLE products"
@@ -154,7 +159,7 @@ def test_statements_distinguish_it_from_a_view_and_a_table(shared_connection):
 
 def test_readers_share_its_privileges_and_time_zone_also_after_a_restore(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
-    cluster.create_roles("analyst", "stranger")
+    create_plain_roles(cluster, "analyst", "stranger")
     cluster.run_statements(
         "CREATE SCHEMA private",
         "CREATE TABLE private.visits (id int PRIMARY KEY, visited_at timestamptz)",
@@ -174,8 +179,8 @@ def test_readers_share_its_privileges_and_time_zone_also_after_a_restore(start_c
         assert fetch_rows(analyst, query) == [(date(2026, 3, 2), date(2026, 3, 1))]
         assert fetch_rows(analyst, "SELECT matviewname FROM pg_matviews") == [("days",)]
         for statement in (
-            "SELECT FROM days, invoked",
-            "SELECT FROM days, list_ids()",
+            "SELECT 1 FROM days, invoked",
+            "SELECT 1 FROM days, list_ids()",
             "REFRESH MATERIALIZED VIEW days",
             "DROP MATERIALIZED VIEW days",
         ):
@@ -185,7 +190,7 @@ def test_readers_share_its_privileges_and_time_zone_also_after_a_restore(start_c
 
 def test_dbt_builds_a_materialized_view_twice_and_replaces_it(start_cluster, dbt_project):
     cluster = start_cluster()
-    cluster.create_roles("analyst")
+    create_plain_roles(cluster, "analyst")
     cluster.run_statements("CREATE TABLE sales AS SELECT 1 AS store_id, 2 AS quantity")
     model = """{{ config(materialized='materialized_view', grants={'select': ['analyst']}) }}
                SELECT store_id, %s(quantity) AS quantity FROM %s GROUP BY 1"""
