@@ -333,13 +333,13 @@ pub async fn fetch_table(cluster: &Cluster, client: &Client, name: &str) -> SqlR
 }
 
 /// Returns the full name of the table that SQL calls `[schema.]table`.
-fn parse_full_name(text: &str) -> Option<String> {
+pub fn parse_full_name(text: &str) -> Option<String> {
     let mut parts = parse_name_parts(text)?;
     let (name, schema) = (parts.pop()?, parts.pop().unwrap_or_else(|| PUBLIC_SCHEMA.into()));
     parts.is_empty().then(|| RelationName { schema, name }.to_string())
 }
 
-fn parse_name_parts(text: &str) -> Option<Vec<String>> {
+pub fn parse_name_parts(text: &str) -> Option<Vec<String>> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
     let parts = parser.parse_multipart_identifier().ok()?;
     Some(parts.iter().map(rumordb_sql::normalize_identifier).collect())

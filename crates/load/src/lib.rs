@@ -1,4 +1,4 @@
-//! Parallel loader of Parquet and CSV files, and the backup and restore that build on it.
+//! Parallel loader of Parquet and CSV files, the backup and restore that build on it, and the export.
 //!
 //! A load reads its files twice. The first pass checks every value, so that a bad one leaves the
 //! table unchanged. The second pass sends consecutive chunks of rows as Arrow streams, each in one
@@ -10,7 +10,9 @@ mod convert;
 mod copy_data;
 mod csv;
 mod duplicate_keys;
+pub mod export;
 mod large_row;
+mod location;
 mod options;
 mod parquet_file;
 mod partition_columns;
@@ -23,10 +25,9 @@ mod upload;
 mod tests;
 
 use std::fmt;
-use std::path::Path;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use itertools::Itertools;
 use rumordb_sql::TimeZone;
@@ -35,11 +36,12 @@ use rumordb_types::{SqlError, SqlResult};
 use crate::cluster::{Cluster, fetch_table, query_value};
 pub use crate::cluster::{connect_node, quote_literal};
 use crate::duplicate_keys::check_duplicate_keys;
+use crate::location::Location;
 pub use crate::options::{
     DateOrder, DecimalSeparator, EmptyRows, EmptyValue, Escape, FormatOptions, LoadOptions,
     TextDialect,
 };
-use crate::source::{Source, stream_pieces};
+use crate::source::{Source, open_sources, stream_pieces};
 pub use crate::tls::create_tls_connector;
 
 /// The reason why a load failed. It prints with its SQLSTATE and its hint.
@@ -62,14 +64,13 @@ pub async fn load_files(options: LoadOptions) -> anyhow::Result<u64> {
 }
 
 async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
-    options.files.iter().try_for_each(|path| reject_url(path))?;
+    let files = list_files(&options).await?;
     let (cluster, client) = Cluster::connect(&options.dsn).await?;
     let table = fetch_table(&cluster, &client, &options.table).await?;
     options.format.time_zone =
         Some(TimeZone::parse_name(&query_value(&client, "SHOW TimeZone").await?)?);
-    let mut sources = (options.files.iter())
-        .map(|path| Source::open(path, &table, &options.format, cluster.compute_max_chunk_weight()))
-        .collect::<SqlResult<Vec<_>>>()?;
+    let mut sources =
+        open_sources(files, &table, &options.format, cluster.compute_max_chunk_weight()).await?;
     for source in &mut sources {
         // A table that looks empty may have rows that this node has not seen.
         if table.is_partial_row(source.get_schema()) {
@@ -99,16 +100,13 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     .map(|(row_count, _)| row_count)
 }
 
-/// Fails if `path` is a URL or has the form `host:/path`, which the file system would take for a local path.
-fn reject_url(path: &Path) -> SqlResult<()> {
-    let text = path.to_string_lossy();
-    let has_scheme = text.split('/').next().is_some_and(|name| name.ends_with(':'));
-    if !has_scheme && !text.contains("://") {
-        return Ok(());
-    }
-    Err(SqlError::unsupported(format_args!("the URL {text}")).with_hint(
-        "Name a local path, and copy the files from or to the remote storage with its own tool.",
-    ))
+/// Returns the files that `options` names, and those of its directories.
+async fn list_files(options: &LoadOptions) -> SqlResult<Vec<Location>> {
+    let list_argument = async |argument: std::path::PathBuf| {
+        let location = Location::parse(&argument)?;
+        location.list_data_files().await.map_err(|error| add_location(error, &location))
+    };
+    stream::iter(options.files.clone()).then(list_argument).try_concat().await
 }
 
 /// Checks all values, and returns the total weight of the pieces or the first error in file order.
@@ -125,7 +123,7 @@ async fn validate_sources(sources: &[Arc<Source>]) -> SqlResult<u64> {
 }
 
 fn count_bytes(sources: &[Arc<Source>]) -> u64 {
-    sources.iter().map(|source| source.file_length).sum()
+    sources.iter().map(|source| source.file.length).sum()
 }
 
 /// Returns a bar over the bytes of the files. It is drawn only if standard error is a terminal.

@@ -14,6 +14,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use crate::cluster::print_warning;
 use crate::convert::{ColumnBuilder, build_null_ambiguity_error, can_be_blank};
+use crate::location::Location;
 use crate::table::{FieldMapping, Table, TableColumn, build_schema};
 use crate::{FormatOptions, add_location};
 
@@ -59,9 +60,14 @@ fn list_directory_names(path: &Path, is_directory: bool) -> io::Result<Vec<OsStr
     Ok(names)
 }
 
-/// Returns the directories `name=value` that lead to the existing file `path`.
-pub fn list_partition_directories(path: &Path) -> SqlResult<Vec<PartitionDirectory>> {
-    let names = list_directory_names(&std::path::absolute(path)?, false)?;
+/// Returns the directories `name=value` that lead to the existing file `location`.
+pub fn list_partition_directories(location: &Location) -> SqlResult<Vec<PartitionDirectory>> {
+    let names = match location {
+        Location::Local(path) => list_directory_names(&std::path::absolute(path)?, false)?,
+        Location::Object(_, key) => {
+            Path::new(key.as_ref()).with_file_name("").iter().map(ToOwned::to_owned).collect()
+        }
+    };
     let parse_name = |name: &[u8]| {
         let index = name.iter().position(|&byte| byte == b'=').filter(|&index| index > 0)?;
         Some(PartitionDirectory {

@@ -1,18 +1,16 @@
 //! The files of a load, as one ordered stream of pieces that can be converted in parallel.
 
-use std::fs::{File, Metadata};
-use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::io::Read;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::Stream;
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use rumordb_types::{SqlError, SqlResult};
 use tokio::sync::mpsc;
 
 use crate::csv::{CsvFile, TextBlock};
+use crate::location::{FileReader, InputFile, Location};
 use crate::parquet_file::{ParquetFile, RowRange};
 use crate::partition_columns::{PartitionColumns, list_partition_directories};
 use crate::table::Table;
@@ -24,13 +22,13 @@ const ENCRYPTED_PARQUET_MAGIC_NUMBER: &[u8] = b"PARE";
 const MAX_UPDATE_CHUNK_WEIGHT: u64 = 2 << 20;
 /// A chunk holds its CSV text in memory, so it takes less of it than of Parquet.
 const CSV_BYTE_WEIGHT: u64 = 2;
+/// The number of files whose headers are read at the same time.
+const OPEN_CONCURRENCY: usize = 16;
 
 /// A file whose columns have been matched to the table.
 #[derive(Debug)]
 pub struct Source {
-    path: PathBuf,
-    pub file_length: u64,
-    initial_metadata: Metadata,
+    pub file: InputFile,
     options: FormatOptions,
     max_chunk_weight: u64,
     updates_existing_rows: bool,
@@ -61,30 +59,27 @@ enum Rows {
 }
 
 impl Source {
-    /// Opens the file at `path`. Its contents determine its format, and its name does not.
+    /// Opens the file at `location`. Its contents determine its format, and its name does not.
     pub fn open(
-        path: &Path,
+        location: &Location,
         table: &Table,
         options: &FormatOptions,
         max_chunk_weight: u64,
     ) -> SqlResult<Self> {
         let open_file = || {
-            let metadata = std::fs::metadata(path)?;
-            if !metadata.is_file() {
-                return Err(SqlError::new(SqlState::IO_ERROR, "not a regular file").with_hint(
-                    "Name each file. A pipe cannot be loaded, because files are read twice.",
-                ));
-            }
-            let (file, mut start) = (File::open(path)?, Vec::new());
-            (&file).take(PARQUET_MAGIC_NUMBER.len() as u64).read_to_end(&mut start)?;
+            let input = InputFile::open(location)?;
+            let (file, mut start) = (input.open_reader()?, Vec::new());
+            file.start_at(0).take(PARQUET_MAGIC_NUMBER.len() as u64).read_to_end(&mut start)?;
             let directories =
-                if options.is_backup { Vec::new() } else { list_partition_directories(path)? };
+                if options.is_backup { Vec::new() } else { list_partition_directories(location)? };
             let format = if start == PARQUET_MAGIC_NUMBER {
                 Format::Parquet(Arc::new(ParquetFile::open(&file, table, options)?))
             } else {
                 // A CSV header can start with the same four letters.
-                let file = CsvFile::open(path, &directories, table, options).map_err(|error| {
-                    if start == ENCRYPTED_PARQUET_MAGIC_NUMBER && has_suffix(&file, &start) {
+                let file = CsvFile::open(&input, &directories, table, options).map_err(|error| {
+                    if start == ENCRYPTED_PARQUET_MAGIC_NUMBER
+                        && has_suffix(&file, input.length, &start)
+                    {
                         SqlError::unsupported("an encrypted Parquet file")
                     } else {
                         error
@@ -103,16 +98,14 @@ impl Source {
                     table,
                     options,
                 )?,
-                path: path.to_owned(),
-                file_length: metadata.len(),
-                initial_metadata: metadata,
+                file: input,
                 options: options.clone(),
                 max_chunk_weight,
                 updates_existing_rows: false,
                 format,
             })
         };
-        open_file().map_err(|error| add_location(error, path.display()))
+        open_file().map_err(|error| add_location(error, location))
     }
 
     /// Returns the schema of the converted rows.
@@ -129,16 +122,7 @@ impl Source {
     /// Checks that the file has the columns that an insert into `table` needs.
     pub fn check_required_columns(&self, table: &Table) -> SqlResult<()> {
         let result = table.check_required_columns(self.get_schema());
-        result.map_err(|error| add_location(error, self.path.display()))
-    }
-
-    /// Fails if the file has been changed or replaced. Each pass opens its path again.
-    fn check_file_is_unchanged(&self) -> SqlResult<()> {
-        let get_version = |file: &Metadata| (file.ino(), file.len(), file.modified().ok());
-        if get_version(&std::fs::metadata(&self.path)?) == get_version(&self.initial_metadata) {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::IO_ERROR, "the file has changed during the load"))
+        result.map_err(|error| add_location(error, &self.file.location))
     }
 
     /// Passes the pieces to `consume` in order, until it returns false.
@@ -162,8 +146,8 @@ impl Source {
                 }
             }
             Format::Csv(file) => {
-                for block in file.read_blocks(&self.path, &self.options)? {
-                    self.check_file_is_unchanged()?;
+                for block in file.read_blocks(&self.file, &self.options)? {
+                    self.file.check_version()?;
                     let block = block?;
                     let weight = CSV_BYTE_WEIGHT * block.text.len() as u64;
                     if !consume_rows(
@@ -176,7 +160,7 @@ impl Source {
                 }
             }
         }
-        self.check_file_is_unchanged()
+        self.file.check_version()
     }
 }
 
@@ -198,12 +182,12 @@ impl Piece {
 
     /// Returns the error that [`Self::read_batches`] would return for a bad value.
     pub fn validate_rows(&self) -> SqlResult<()> {
-        let Source { path, options, .. } = self.source.as_ref();
+        let Source { file: input, options, .. } = self.source.as_ref();
         match &self.rows {
-            Rows::Parquet(file, range) => file.validate_rows(path, range, options),
+            Rows::Parquet(file, range) => file.validate_rows(input, range, options),
             Rows::Csv(file, block) => file.parse_block(block, options).map(drop),
         }
-        .map_err(|error| add_location(error, path.display()))
+        .map_err(|error| add_location(error, &input.location))
     }
 
     /// Passes the converted rows to `consume`.
@@ -211,23 +195,36 @@ impl Piece {
         &self,
         mut consume: impl FnMut(RecordBatch) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let Source { path, options, partition_columns, .. } = self.source.as_ref();
+        let Source { file: input, options, partition_columns, .. } = self.source.as_ref();
         let mut consume = |batch| consume(partition_columns.extend_batch(batch)?);
         match &self.rows {
-            Rows::Parquet(file, range) => file.read_batches(path, range, options, |batch| {
-                self.source.check_file_is_unchanged()?;
+            Rows::Parquet(file, range) => file.read_batches(input, range, options, |batch| {
+                input.check_version()?;
                 consume(batch)
             }),
             Rows::Csv(file, block) => file.parse_block(block, options).and_then(consume),
         }
-        .map_err(|error| add_location(error, path.display()))
+        .map_err(|error| add_location(error, &input.location))
     }
 }
 
-fn has_suffix(mut file: &File, suffix: &[u8]) -> bool {
-    let mut end = Vec::new();
-    let position = file.seek(SeekFrom::End(-(suffix.len() as i64)));
-    position.and_then(|_| file.read_to_end(&mut end)).is_ok() && end == suffix
+fn has_suffix(file: &FileReader, file_length: u64, suffix: &[u8]) -> bool {
+    let (mut end, position) = (Vec::new(), file_length.saturating_sub(suffix.len() as u64));
+    file.start_at(position).read_to_end(&mut end).is_ok() && end == suffix
+}
+
+/// Calls [`Source::open`] for each of `files`, and returns the first error in their order.
+pub async fn open_sources(
+    files: Vec<Location>,
+    table: &Table,
+    options: &FormatOptions,
+    max_chunk_weight: u64,
+) -> SqlResult<Vec<Source>> {
+    let open_source = |location| {
+        let (table, options) = (table.clone(), options.clone());
+        run_blocking(move || Source::open(&location, &table, &options, max_chunk_weight))
+    };
+    stream::iter(files).map(open_source).buffered(OPEN_CONCURRENCY).try_collect().await
 }
 
 /// Returns the pieces of `sources` in order. The stream ends after its first error.
@@ -239,7 +236,7 @@ pub fn stream_pieces(sources: &[Arc<Source>]) -> impl Stream<Item = SqlResult<Pi
             let send_piece = |piece| piece_sender.blocking_send(Ok(piece)).is_ok();
             source
                 .split_into_pieces(send_piece)
-                .map_err(|error| add_location(error, source.path.display()))
+                .map_err(|error| add_location(error, &source.file.location))
         })
     });
     tokio::spawn(async move {
@@ -251,20 +248,21 @@ pub fn stream_pieces(sources: &[Arc<Source>]) -> impl Stream<Item = SqlResult<Pi
     futures::stream::poll_fn(move |context| receiver.poll_recv(context))
 }
 
-/// Returns the pieces of the Parquet files `sources`, by their relative position in their file.
+/// Returns the pieces of the Parquet files of `partitions`, by their relative position in their partition.
 ///
-/// A file of a backup holds one hash range, so in file order all connections would write to the
-/// same three nodes.
-pub fn interleave_pieces(sources: &[Arc<Source>]) -> SqlResult<Vec<Piece>> {
+/// A partition is one hash range, so in file order all connections would write to the same three nodes.
+pub fn interleave_pieces(partitions: &[Vec<Arc<Source>>]) -> SqlResult<Vec<Piece>> {
     let mut pieces = Vec::new();
-    for source in sources {
-        let mut offset = 0;
-        source.split_into_pieces(|piece| {
-            let position = offset as f64 / source.file_length as f64;
-            offset += piece.file_byte_count;
-            pieces.push((position, piece));
-            true
-        })?;
+    for sources in partitions {
+        let (mut offset, length) = (0, crate::count_bytes(sources));
+        for source in sources {
+            source.split_into_pieces(|piece| {
+                let position = offset as f64 / length as f64;
+                offset += piece.file_byte_count;
+                pieces.push((position, piece));
+                true
+            })?;
+        }
     }
     pieces.sort_by(|left, right| left.0.total_cmp(&right.0));
     Ok(pieces.into_iter().map(|(_, piece)| piece).collect())

@@ -8,7 +8,7 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use crate::cluster::quote_identifier;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Table {
     /// The full name: it starts with `schema_name`, unless that is `public`.
     pub name: String,

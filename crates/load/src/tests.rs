@@ -431,7 +431,12 @@ async fn read_rows(columns: &str, contents: &[u8], arguments: &str) -> SqlResult
     let path = directory.path().join("input");
     std::fs::write(&path, contents).unwrap();
     let max_chunk_weight = 256;
-    let sources = [Arc::new(Source::open(&path, &table, &options, max_chunk_weight)?)];
+    let sources = [Arc::new(Source::open(
+        &crate::location::Location::Local(path),
+        &table,
+        &options,
+        max_chunk_weight,
+    )?)];
     validate_sources(&sources).await?;
     let mut rows = Vec::new();
     for piece in stream_pieces(&sources).try_collect::<Vec<_>>().await.unwrap() {

@@ -30,6 +30,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rumordb_load::LoadOptions;
 use rumordb_load::backup::{self, BackupOptions, BackupSummary, RestoreOptions};
+use rumordb_load::export::{self, ExportOptions, ExportSummary};
 use rumordb_types::PartitionId;
 
 use crate::data_directory::DataDirectory;
@@ -62,9 +63,11 @@ enum Command {
     },
     /// Load Parquet or CSV files into a table
     Load(LoadOptions),
+    /// Write a table or the result of a query as Parquet files
+    Export(ExportOptions),
     /// Write all tables, views and roles at one consistent cut to a directory, as Parquet
     Backup(BackupOptions),
-    /// Load a backup into a cluster of any size
+    /// Load a backup, or one of its tables, into a cluster of any size
     Restore(RestoreOptions),
     /// Inspect the replicas of a stopped node
     #[command(subcommand)]
@@ -104,6 +107,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Node { config } => node::run_node(&config),
         Command::Store { config } => store::run_store(&config),
         Command::Load(options) => run_async(run_load(options)),
+        Command::Export(options) => run_async(run_export(options)),
         Command::Backup(options) => {
             run_async(report_transfer("saved", backup::write_backup(options)))
         }
@@ -131,14 +135,33 @@ async fn run_load(options: LoadOptions) -> Result<()> {
     Ok(())
 }
 
+async fn run_export(options: ExportOptions) -> Result<()> {
+    let start_time = Instant::now();
+    let ExportSummary { row_count, file_count } = export::export_rows(options).await?;
+    println!("exported {row_count} rows to {file_count} files in {:.1?}", start_time.elapsed());
+    Ok(())
+}
+
 /// Runs `transfer`, a backup or a restore, and prints its summary after `verb`.
 async fn report_transfer(
     verb: &str,
     transfer: impl Future<Output = Result<BackupSummary>>,
 ) -> Result<()> {
     let start_time = Instant::now();
-    let BackupSummary { table_count, row_count, conflict_count, notices } = transfer.await?;
+    let BackupSummary {
+        table_count,
+        row_count,
+        conflict_count,
+        own_byte_count,
+        reused_byte_count,
+        notices,
+    } = transfer.await?;
     println!("{verb} {row_count} rows of {table_count} tables in {:.1?}", start_time.elapsed());
+    if reused_byte_count > 0 {
+        println!(
+            "{own_byte_count} bytes are in this backup, and {reused_byte_count} in earlier ones that it needs"
+        );
+    }
     if conflict_count > 0 {
         println!(
             "{conflict_count} rows of system.conflicts are in the backup's directory `conflicts`, \

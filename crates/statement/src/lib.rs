@@ -36,7 +36,7 @@ pub use plan::{
 pub use principal::Principal;
 pub use session::{
     BlockState, MemoryShare, Notice, Outcome, PreparedStatement, RowSource, Rows, Session,
-    Settings, StatementMemory, UnparsedStatement, run_temporary_table_cleanup,
+    Settings, StatementMemory, UnparsedStatement, encode_parquet, run_temporary_table_cleanup,
 };
 pub use system::{ConnectionRegistry, ConnectionState, TableSizes};
 pub use values::{

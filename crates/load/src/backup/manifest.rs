@@ -1,17 +1,16 @@
 //! The list of a backup's files. Its presence marks the backup as complete.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use chrono::{DateTime, Utc};
 use rumordb_catalog::CatalogDump;
 use serde::{Deserialize, Serialize};
 
-use super::{BackupSummary, sync_parent};
+use super::BackupSummary;
+use crate::LoadError;
+use crate::location::{InputFile, Location};
 
 pub const CATALOG_FILE: &str = "catalog.json";
 const MANIFEST_FILE: &str = "manifest.json";
@@ -30,7 +29,7 @@ pub struct Manifest {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BackupFile {
-    /// Relative to the directory of the backup.
+    /// Relative to the directory of the backup. That of a file in an earlier backup starts with `..`.
     pub path: PathBuf,
     /// None for the catalog and the conflicts.
     pub table: Option<String>,
@@ -50,35 +49,23 @@ struct Envelope<T> {
 
 impl Manifest {
     /// Writes the manifest atomically and durably.
-    pub fn write_file(&self, directory: &Path) -> Result<()> {
+    pub async fn write_file(&self, directory: &Location) -> Result<()> {
         let envelope =
             Envelope { version: FORMAT_VERSION, blake3: self.compute_hash()?, backup: self };
-        let path = directory.join(MANIFEST_FILE);
-        let temporary_path = path.with_extension("tmp");
-        let write_envelope = || {
-            let mut file =
-                File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?;
-            file.write_all(&serde_json::to_vec_pretty(&envelope)?)?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &path)?;
-            sync_parent(&path)?;
-            sync_parent(directory)
-        };
-        write_envelope().with_context(|| format!("cannot write {}", path.display()))
+        directory.join_path(MANIFEST_FILE).write_file(serde_json::to_vec_pretty(&envelope)?).await
     }
 
-    pub fn read_file(directory: &Path) -> Result<Self> {
-        let path = directory.join(MANIFEST_FILE);
-        let json = fs::read(&path).with_context(|| {
-            format!("{} is not a complete backup: cannot read {MANIFEST_FILE}", directory.display())
+    pub async fn read_file(directory: &Location) -> Result<Self> {
+        let path = directory.join_path(MANIFEST_FILE);
+        let json = path.read_file().await.with_context(|| {
+            format!("{directory} is not a complete backup: cannot read {MANIFEST_FILE}")
         })?;
-        let context = || format!("{} is damaged", path.display());
+        let context = || format!("{path} is damaged");
         let Envelope { version, blake3, backup } =
             serde_json::from_slice(&json).with_context(context)?;
         ensure!(
             (1..=FORMAT_VERSION).contains(&version),
-            "{} has version {version}, but this build of rumordb reads versions 1 to {FORMAT_VERSION}",
-            path.display()
+            "{path} has version {version}, but this build of rumordb reads versions 1 to {FORMAT_VERSION}"
         );
         let manifest: Self = serde_json::from_value(backup).with_context(context)?;
         ensure!(manifest.compute_hash()? == blake3, "{}: its checksum does not match", context());
@@ -97,7 +84,13 @@ impl Manifest {
 
     pub fn build_summary(&self, catalog: &CatalogDump) -> BackupSummary {
         let names = catalog.tables.iter().map(|table| table.definition.name.as_str());
+        let count_bytes = |is_reused| {
+            let files = self.files.iter().filter(|file| file.is_reused() == is_reused);
+            files.map(|file| file.byte_count).sum()
+        };
         BackupSummary {
+            own_byte_count: count_bytes(false),
+            reused_byte_count: count_bytes(true),
             table_count: names.len(),
             row_count: names.map(|name| self.count_rows(Some(name))).sum(),
             conflict_count: self.count_rows(None),
@@ -111,23 +104,35 @@ impl Manifest {
 }
 
 impl BackupFile {
+    /// Returns whether the file is in an earlier backup.
+    pub fn is_reused(&self) -> bool {
+        self.path.starts_with("..")
+    }
+
+    /// Returns the index of its partition, with which its name starts.
+    pub fn get_partition_name(&self) -> Option<&str> {
+        self.path.file_stem()?.to_str()?.split('-').next()
+    }
+
     /// Fails unless the file in `directory` has the recorded length and hash.
-    pub fn verify_contents(&self, directory: &Path) -> Result<()> {
-        let path = directory.join(&self.path);
-        let verify_hash = || {
-            let mut hasher = blake3::Hasher::new();
-            let (actual, expected) =
-                (hasher.update_reader(File::open(&path)?)?.count(), self.byte_count);
+    pub async fn verify_contents(&self, directory: &Location) -> Result<()> {
+        let (path, file) = (directory.join_path(&self.path), self.clone());
+        let message = format!("the backup is damaged: {path}");
+        let verify_hash = move || {
+            let (input, mut hasher) =
+                (InputFile::open(&path).map_err(LoadError)?, blake3::Hasher::new());
+            let (actual, expected) = (input.length, file.byte_count);
             ensure!(actual == expected, "it has {actual} bytes, expected {expected}");
-            ensure!(hasher.finalize().to_string() == self.blake3, "its checksum does not match");
+            hasher.update_reader(input.open_reader()?)?;
+            ensure!(hasher.finalize().to_string() == file.blake3, "its checksum does not match");
             Ok(())
         };
-        verify_hash().with_context(|| format!("the backup is damaged: {}", path.display()))
+        tokio::task::spawn_blocking(verify_hash).await?.context(message)
     }
 }
 
-pub fn read_catalog(directory: &Path) -> Result<CatalogDump> {
-    let path = directory.join(CATALOG_FILE);
-    let context = || format!("cannot read {}", path.display());
-    serde_json::from_slice(&fs::read(&path).with_context(context)?).with_context(context)
+pub async fn read_catalog(directory: &Location) -> Result<CatalogDump> {
+    let path = directory.join_path(CATALOG_FILE);
+    let context = || format!("cannot read {path}");
+    serde_json::from_slice(&path.read_file().await.with_context(context)?).with_context(context)
 }

@@ -2,25 +2,26 @@
 //!
 //! One node chooses the cut. A replica of each partition then encodes its rows at that cut as
 //! Parquet, so this process only writes and hashes bytes. The manifest is written last.
+//! Each large segment is a file of its own, so most files are equal to those of an earlier backup.
 //!
 //! Open transactions at three nodes keep the cut readable. If all of them end and a file then fails, the
 //! replicas may have discarded the cut, so the backup starts again at a new one.
 
+mod base;
 mod catalog_calls;
 mod download;
 mod manifest;
 mod restore;
+mod table_selection;
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
 use std::num::NonZeroUsize;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use rumordb_catalog::CatalogDump;
@@ -28,14 +29,18 @@ use rumordb_types::Distribution;
 use serde::Deserialize;
 use tokio_postgres::Client;
 
+use self::base::BaseBackup;
 use self::download::{Export, PartitionReader};
 use self::manifest::{CATALOG_FILE, Manifest, read_catalog};
+use crate::LoadError;
 use crate::cluster::{Cluster, await_response, begin_transaction, print_warning};
-use crate::{LoadError, reject_url};
+use crate::location::Location;
 
 pub use self::restore::{RestoreOptions, restore_backup};
 
 const TABLE_DIRECTORY: &str = "tables";
+/// Replaces [`TABLE_DIRECTORY`] in an incremental backup, whose files no reader must take for whole tables.
+const INCREMENT_DIRECTORY: &str = "increments";
 const CONFLICT_DIRECTORY: &str = "conflicts";
 const MAX_DIRECTORY_NAME_LENGTH: usize = 100;
 /// The number of nodes that keep the cut readable if the one that chose it restarts.
@@ -55,6 +60,9 @@ pub struct BackupOptions {
     dsn: String,
     /// New or empty directory that receives the backup
     directory: PathBuf,
+    /// Earlier backup in the same parent directory. Its unchanged files are not stored again, so it must be kept
+    #[arg(long, value_name = "DIRECTORY")]
+    base: Option<PathBuf>,
     /// Number of partitions that are read at the same time
     #[arg(long, value_name = "COUNT", default_value = "64")]
     connections: NonZeroUsize,
@@ -68,6 +76,10 @@ pub struct BackupSummary {
     pub row_count: u64,
     /// The number of rows of `system.conflicts`.
     pub conflict_count: u64,
+    /// The size of the files in its own directory.
+    pub own_byte_count: u64,
+    /// The size of its files in earlier backups.
+    pub reused_byte_count: u64,
     /// The notices about recent writes that the cut lacks.
     pub notices: Vec<String>,
 }
@@ -93,25 +105,26 @@ struct Backup {
     holders: Vec<Client>,
     /// Whether a file has failed after all of those had ended. The other readers then stop.
     is_cut_lost: AtomicBool,
-    directory: PathBuf,
+    directory: Location,
+    base: Option<Arc<BaseBackup>>,
     /// The number of parts of files that all readers have received.
     received_part_count: AtomicU64,
 }
 
 /// Writes the catalog, the tables and the conflicts at one cut to a directory.
 pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
-    let BackupOptions { dsn, directory, connections } = options;
-    reject_url(&directory).map_err(LoadError)?;
-    let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_empty, "{} is not empty; name a new directory for each backup", directory.display());
+    let BackupOptions { dsn, directory, base, connections } = options;
+    let directory = Location::parse(&directory).map_err(LoadError)?;
+    directory.check_is_empty().await?;
+    let base = match base {
+        Some(base) => Some(Arc::new(BaseBackup::open(&base, &directory).await?)),
+        None => None,
+    };
     let (cluster, client) = Cluster::connect(&dsn).await.map_err(LoadError)?;
     begin_idle_transaction(&client, &[]).await?;
-    let mut backup = Backup::choose_cut(Arc::new(cluster), client, directory.clone()).await?;
+    let mut backup = Backup::choose_cut(Arc::new(cluster), client, directory.clone(), base).await?;
 
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
-    result.with_context(|| format!("cannot create {}", directory.display()))?;
-    // Of two concurrent backups to one directory, one fails here.
-    create_directory(&directory.join(TABLE_DIRECTORY))?;
+    directory.reserve_directory().await?;
     for _ in 1..MAX_CUT_COUNT {
         let error = match write_files(&backup, connections).await {
             Err(error) if backup.is_cut_lost.load(Ordering::Relaxed) => error,
@@ -121,8 +134,7 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
             "all nodes that held the cut of {} have stopped; starting again at a later cut: {error:#}",
             backup.started_at
         ));
-        let result = remove_files(&directory);
-        result.with_context(|| format!("cannot remove the files in {}", directory.display()))?;
+        directory.clear_directory().await?;
         backup = backup.choose_next_cut().await?;
     }
     write_files(&backup, connections).await
@@ -131,12 +143,12 @@ pub async fn write_backup(options: BackupOptions) -> Result<BackupSummary> {
 /// Writes all files of the cut of `backup`, and then the manifest.
 async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<BackupSummary> {
     let export = Export { procedure: "export_catalog", table: None, path: CATALOG_FILE.into() };
-    let result = PartitionReader::new(backup.clone(), 0).download_file(export).await;
+    let result = PartitionReader::new(backup.clone(), 0).download_files(export).await;
     if result.is_err() {
         backup.detect_lost_cut().await;
     }
-    let mut files = vec![result?];
-    let catalog = read_catalog(&backup.directory)?;
+    let mut files = result?;
+    let catalog = read_catalog(&backup.directory).await?;
     let exports = backup.prepare_exports(&catalog)?;
 
     let progress = ProgressBar::new(exports.iter().map(|(_, files)| files.len() as u64).sum())
@@ -147,7 +159,7 @@ async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<
         tokio::spawn(async move {
             let mut files = Vec::new();
             for export in exports {
-                files.push(reader.download_file(export).await?);
+                files.extend(reader.download_files(export).await?);
                 progress.inc(1);
             }
             anyhow::Ok(files)
@@ -165,7 +177,8 @@ async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<
     files.sort_by(|left, right| left.path.cmp(&right.path));
     let (cut, notices) = (backup.plan.cut.clone(), backup.plan.notices.clone());
     let manifest = Manifest { started_at: backup.started_at, cut, notices, files };
-    manifest.write_file(&backup.directory)?;
+    manifest.write_file(&backup.directory).await?;
+    backup.directory.release_directory().await?;
     Ok(manifest.build_summary(&catalog))
 }
 
@@ -187,7 +200,8 @@ impl Backup {
     async fn choose_cut(
         cluster: Arc<Cluster>,
         client: Client,
-        directory: PathBuf,
+        directory: Location,
+        base: Option<Arc<BaseBackup>>,
     ) -> Result<Arc<Self>> {
         let started_at = chrono::Utc::now();
         // These transactions start first, so that their cuts are not later than the backup's.
@@ -211,6 +225,7 @@ impl Backup {
             holders,
             is_cut_lost,
             directory,
+            base,
             received_part_count,
         }))
     }
@@ -232,7 +247,13 @@ impl Backup {
                     let rollback = client.batch_execute("ROLLBACK TO first_read");
                     await_response(rollback).await.map_err(LoadError)?;
                 }
-                Self::choose_cut(self.cluster.clone(), client, self.directory.clone()).await
+                Self::choose_cut(
+                    self.cluster.clone(),
+                    client,
+                    self.directory.clone(),
+                    self.base.clone(),
+                )
+                .await
             };
             match result.await {
                 Err(_) if tokio::time::Instant::now() < deadline => index += 1,
@@ -261,16 +282,18 @@ impl Backup {
             table,
             path: directory.join(format!("{partition}.parquet")),
         };
+        let parent = if self.base.is_some() { INCREMENT_DIRECTORY } else { TABLE_DIRECTORY };
+        self.directory.join_path(parent).create_directory()?;
         let mut table_exports = vec![Vec::new(); partitions.len()];
         for (index, table) in catalog.tables.iter().map(|table| &table.definition).enumerate() {
-            let directory = Path::new(TABLE_DIRECTORY).join(derive_file_name(&table.name, index));
-            create_directory(&self.directory.join(&directory))?;
+            let directory = Path::new(parent).join(derive_file_name(&table.name, index));
+            self.directory.join_path(&directory).create_directory()?;
             for (partition, exports) in table_exports.iter_mut().enumerate() {
                 if table.distribution != Distribution::Replicated
                     || partition == index % partitions.len()
                 {
                     exports.push(build_export(
-                        "export_table",
+                        "export_table_files",
                         Some(table.name.clone()),
                         &directory,
                         partition,
@@ -279,7 +302,7 @@ impl Backup {
             }
         }
         let directory = Path::new(CONFLICT_DIRECTORY);
-        create_directory(&self.directory.join(directory))?;
+        self.directory.join_path(directory).create_directory()?;
         let conflict_exports = partitions
             .map(|partition| vec![build_export("export_conflicts", None, directory, partition)]);
         Ok(conflict_exports.enumerate().chain(table_exports.into_iter().enumerate()).collect())
@@ -291,24 +314,4 @@ fn derive_file_name(table_name: &str, table_index: usize) -> String {
     let is_portable = (1..=MAX_DIRECTORY_NAME_LENGTH).contains(&table_name.len())
         && table_name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
     if is_portable { table_name.to_owned() } else { format!("table-{table_index}") }
-}
-
-/// Removes the subdirectories that [`Backup::prepare_exports`] has created in `directory`.
-fn remove_files(directory: &Path) -> std::io::Result<()> {
-    for entry in directory.join(TABLE_DIRECTORY).read_dir()? {
-        std::fs::remove_dir_all(entry?.path())?;
-    }
-    let conflict_directory = directory.join(CONFLICT_DIRECTORY);
-    if conflict_directory.exists() { std::fs::remove_dir_all(conflict_directory) } else { Ok(()) }
-}
-
-/// Durably creates a directory that only its owner can read. Fails if it exists.
-fn create_directory(path: &Path) -> Result<()> {
-    let result = DirBuilder::new().mode(0o700).create(path).and_then(|()| sync_parent(path));
-    result.with_context(|| format!("cannot create {}", path.display()))
-}
-
-/// Makes the directory entry of `path` durable.
-fn sync_parent(path: &Path) -> std::io::Result<()> {
-    File::open(path.canonicalize()?.with_file_name(""))?.sync_all()
 }

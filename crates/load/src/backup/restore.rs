@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -16,15 +16,17 @@ use tokio_postgres::Client;
 
 use super::BackupSummary;
 use super::catalog_calls::format_restore_calls;
-use super::manifest::{Manifest, read_catalog};
+use super::manifest::{CATALOG_FILE, Manifest, read_catalog};
+use super::table_selection::select_table;
 use crate::cluster::{
     COMMIT_AND_SHOW_TOKEN, Cluster, begin_transaction, convert_error, parse_rows, print_warning,
     quote_literal,
 };
-use crate::source::{Source, interleave_pieces};
+use crate::location::Location;
+use crate::source::{interleave_pieces, open_sources};
 use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
-use crate::{FormatOptions, LoadError, create_progress_bar, get_core_count, reject_url};
+use crate::{FormatOptions, LoadError, create_progress_bar, get_core_count};
 
 /// The command line of `rumordb restore`.
 #[derive(clap::Args)]
@@ -34,6 +36,12 @@ pub struct RestoreOptions {
     dsn: String,
     /// Directory that `rumordb backup` has written
     directory: PathBuf,
+    /// Restore only this table, without its owner and its privileges
+    #[arg(long)]
+    table: Option<String>,
+    /// Give the table of --table another name, as [SCHEMA.]TABLE
+    #[arg(long = "as", value_name = "NAME", requires = "table")]
+    new_name: Option<String>,
     /// Number of parallel connections [default: one per core]
     #[arg(long, value_name = "COUNT")]
     connections: Option<NonZeroUsize>,
@@ -41,11 +49,17 @@ pub struct RestoreOptions {
 
 /// Loads a backup into a cluster that has none of its tables, views and roles.
 pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
-    reject_url(&options.directory).map_err(LoadError)?;
-    let manifest = Manifest::read_file(&options.directory)?;
+    let directory = Location::parse(&options.directory).map_err(LoadError)?;
+    let mut manifest = Manifest::read_file(&directory).await?;
     let (cluster, client) = Cluster::connect(&options.dsn).await.map_err(LoadError)?;
-    verify_files(&manifest, &options.directory).await?;
-    let mut catalog = read_catalog(&options.directory)?;
+    for file in manifest.files.iter().filter(|file| file.path.as_os_str() == CATALOG_FILE) {
+        file.verify_contents(&directory).await?;
+    }
+    let mut catalog = read_catalog(&directory).await?;
+    if let Some(name) = &options.table {
+        catalog = select_table(catalog, &mut manifest, name, options.new_name.as_deref())?;
+    }
+    verify_files(&manifest, &directory).await?;
     let summary = manifest.build_summary(&catalog);
     rename_duplicate_indexes(&mut catalog);
     check_names(&client, &catalog).await.context("nothing was restored")?;
@@ -61,7 +75,8 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
         tables.tables.iter().map(|table| describe_table(&table.definition, &catalog)).collect_vec();
     let load_tables = async {
         for definition in &definitions {
-            let result = load_table(&cluster, &token, definition, &manifest, &options).await;
+            let result =
+                load_table(&cluster, &token, definition, &manifest, &directory, &options).await;
             token =
                 result.with_context(|| format!("cannot restore table \"{}\"", definition.name))?;
         }
@@ -75,16 +90,16 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     })
 }
 
-async fn verify_files(manifest: &Manifest, directory: &Path) -> Result<()> {
+async fn verify_files(manifest: &Manifest, directory: &Location) -> Result<()> {
     let progress =
         create_progress_bar("checking", manifest.files.iter().map(|file| file.byte_count).sum());
-    let tasks = manifest.files.iter().cloned().map(|file| {
-        let directory = directory.to_owned();
-        tokio::task::spawn_blocking(move || file.verify_contents(&directory).map(|()| file))
-    });
+    let tasks = manifest
+        .files
+        .iter()
+        .map(async |file| file.verify_contents(directory).await.map(|()| file.byte_count));
     let mut results = stream::iter(tasks).buffer_unordered(get_core_count());
-    while let Some(file) = results.try_next().await? {
-        progress.inc(file?.byte_count);
+    while let Some(byte_count) = results.try_next().await? {
+        progress.inc(byte_count);
     }
     Ok(())
 }
@@ -112,7 +127,7 @@ async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
         execute_restore_calls(client, &[], format_restore_calls(catalog)?, "ROLLBACK").await;
     Ok(result.map(drop).map_err(|error| match error.state {
         SqlState::DUPLICATE_TABLE | SqlState::DUPLICATE_OBJECT => {
-            LoadError(error.with_hint("Restore into a new cluster, or drop that object first."))
+            LoadError(error.with_hint("Restore into a new cluster, or drop that object first. --table with --as restores one table under another name."))
         }
         _ => LoadError(error),
     })?)
@@ -172,20 +187,18 @@ async fn load_table(
     token: &str,
     table: &Table,
     manifest: &Manifest,
+    directory: &Location,
     options: &RestoreOptions,
 ) -> Result<String> {
     let upload = async {
-        let sources = manifest.list_files(Some(&table.name)).map(|file| {
-            let path = options.directory.join(&file.path);
-            Source::open(
-                &path,
-                table,
-                &FormatOptions { is_backup: true, ..FormatOptions::default() },
-                cluster.compute_max_chunk_weight(),
-            )
-            .map(Arc::new)
-        });
-        let pieces = interleave_pieces(&sources.collect::<SqlResult<Vec<_>>>()?)?;
+        let files = manifest.list_files(Some(&table.name)).collect_vec();
+        let locations = files.iter().map(|file| directory.join_path(&file.path)).collect();
+        let format = FormatOptions { is_backup: true, ..FormatOptions::default() };
+        let sources =
+            open_sources(locations, table, &format, cluster.compute_max_chunk_weight()).await?;
+        let partition_names = files.iter().map(|file| file.get_partition_name());
+        let partitions = partition_names.zip(sources.into_iter().map(Arc::new)).into_group_map();
+        let pieces = interleave_pieces(&partitions.into_values().collect_vec())?;
         let total_weight = pieces.iter().map(|piece| piece.weight).sum();
         let byte_count = pieces.iter().map(|piece| piece.file_byte_count).sum();
         let connection_count = options.connections.map_or_else(get_core_count, usize::from);

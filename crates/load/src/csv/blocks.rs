@@ -1,8 +1,6 @@
 //! Decompressing and decoding a CSV file, and splitting it into blocks of whole records.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek};
-use std::path::Path;
+use std::io::{BufRead, BufReader, Read};
 
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -11,6 +9,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::records::{Dialect, Record, RecordReader};
 use crate::FormatOptions;
+use crate::location::{FileReader, InputFile};
 
 const BLOCK_LENGTH: usize = if cfg!(test) { 256 } else { 2 << 20 };
 const MAX_RECORD_LENGTH: usize = 32 << 20;
@@ -37,16 +36,16 @@ pub struct BlockReader {
     /// The encoding of the file, unless that is UTF-8.
     pub encoding: Option<&'static Encoding>,
     /// Shares its position with the handle that `decoded` reads.
-    file: File,
+    file: FileReader,
     file_position: u64,
     buffer: Vec<u8>,
     next_line: usize,
 }
 
 impl BlockReader {
-    pub fn open(path: &Path, options: &FormatOptions) -> SqlResult<Self> {
-        let file = File::open(path)?;
-        let mut raw = BufReader::new(file.try_clone()?);
+    pub fn open(input: &InputFile, options: &FormatOptions) -> SqlResult<Self> {
+        let file = input.open_reader()?;
+        let mut raw = BufReader::new(file.clone());
         let is_gzip = raw.fill_buf()?.starts_with(&GZIP_MAGIC_NUMBER);
         let bytes: Box<dyn Read> =
             if is_gzip { Box::new(MultiGzDecoder::new(raw)) } else { Box::new(raw) };
@@ -103,7 +102,7 @@ impl BlockReader {
         let first_line = self.next_line;
         self.next_line += count_line_breaks(&text);
         let previous_position =
-            std::mem::replace(&mut self.file_position, self.file.stream_position()?);
+            std::mem::replace(&mut self.file_position, self.file.get_position());
         Ok(Some(TextBlock {
             text,
             first_line,
@@ -127,7 +126,8 @@ impl BlockReader {
 }
 
 fn build_read_error(error: std::io::Error) -> SqlError {
-    let is_system_error = error.raw_os_error().is_some();
+    let is_system_error =
+        error.raw_os_error().is_some() || error.kind() == std::io::ErrorKind::Other;
     let state = if is_system_error { SqlState::IO_ERROR } else { SqlState::BAD_COPY_FILE_FORMAT };
     SqlError::new(state, format!("cannot read or decompress the file: {error}"))
 }

@@ -9,8 +9,6 @@ mod blocks;
 mod header;
 mod records;
 
-use std::path::Path;
-
 use arrow::array::RecordBatch;
 use encoding_rs::Encoding;
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -20,6 +18,7 @@ pub use self::blocks::{BlockReader, TextBlock};
 pub use self::records::COPY_NULL_TEXT;
 use self::records::{Dialect, Record, RecordReader};
 use crate::convert::{ColumnBuilder, build_null_ambiguity_error, can_be_blank};
+use crate::location::InputFile;
 use crate::partition_columns::PartitionDirectory;
 use crate::table::{FieldMapping, Table, TableColumn};
 use crate::{EmptyRows, EmptyValue, FormatOptions, add_location};
@@ -37,14 +36,14 @@ pub struct CsvFile {
 }
 
 impl CsvFile {
-    /// `directories` are the partition directories of `path`.
+    /// `directories` are the partition directories of `input`.
     pub fn open(
-        path: &Path,
+        input: &InputFile,
         directories: &[PartitionDirectory],
         table: &Table,
         options: &FormatOptions,
     ) -> SqlResult<Self> {
-        let mut reader = BlockReader::open(path, options)?;
+        let mut reader = BlockReader::open(input, options)?;
         let header = header::read_header(reader.peek_text()?, directories, table, options)?;
         let mapping = table.map_fields(&header.field_names, &options.ignored_columns)?;
         Ok(Self {
@@ -59,10 +58,10 @@ impl CsvFile {
     /// Returns the text after the header, in blocks of whole records.
     pub fn read_blocks(
         &self,
-        path: &Path,
+        input: &InputFile,
         options: &FormatOptions,
     ) -> SqlResult<impl Iterator<Item = SqlResult<TextBlock>> + use<>> {
-        let (mut reader, dialect) = (BlockReader::open(path, options)?, self.dialect);
+        let (mut reader, dialect) = (BlockReader::open(input, options)?, self.dialect);
         reader.skip_text(self.header_length)?;
         Ok(std::iter::from_fn(move || reader.read_block(dialect).transpose()))
     }

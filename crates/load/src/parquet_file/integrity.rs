@@ -1,12 +1,13 @@
 //! Checks of a Parquet file's structure, which the decoder omits or makes only while it loads.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use parquet::basic::Compression;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
+
+use crate::location::FileReader;
 
 /// Checks that the row count in the footer is the sum of those of the row groups.
 pub fn check_row_count(metadata: &ParquetMetaData) -> Result<()> {
@@ -21,7 +22,11 @@ pub fn check_row_count(metadata: &ParquetMetaData) -> Result<()> {
 }
 
 /// Checks the page checksums of `chunk`, which is not nested, and that it has `row_count` values.
-pub fn check_pages(file: &Arc<File>, chunk: &ColumnChunkMetaData, row_count: usize) -> Result<()> {
+pub fn check_pages(
+    file: &Arc<FileReader>,
+    chunk: &ColumnChunkMetaData,
+    row_count: usize,
+) -> Result<()> {
     // A checksum covers the compressed bytes, so the pages need not be decompressed.
     let chunk = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
     let mut value_count = 0;

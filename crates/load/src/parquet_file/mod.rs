@@ -5,9 +5,7 @@ mod raw_types;
 mod time_zones;
 
 use std::fmt::Display;
-use std::fs::File;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -20,6 +18,7 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use self::raw_types::{RawType, build_raw_schema};
 use crate::convert::{check_convertible, convert_array, is_conversion_infallible, set_time_zone};
+use crate::location::{FileReader, InputFile};
 use crate::table::{FieldMapping, Table, TableColumn};
 use crate::{FormatOptions, add_location};
 
@@ -51,7 +50,7 @@ pub struct RowRange {
 }
 
 impl ParquetFile {
-    pub fn open(file: &File, table: &Table, options: &FormatOptions) -> SqlResult<Self> {
+    pub fn open(file: &FileReader, table: &Table, options: &FormatOptions) -> SqlResult<Self> {
         let mut metadata = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())
             .map_err(build_format_error)?;
         integrity::check_row_count(metadata.metadata()).map_err(build_format_error)?;
@@ -81,7 +80,7 @@ impl ParquetFile {
         // No range of rows leads to the check of a row group that is said to be empty.
         for row_group in parquet_file.metadata.metadata().row_groups() {
             if row_group.num_rows() <= 0 {
-                parquet_file.check_pages(file.try_clone()?, row_group)?;
+                parquet_file.check_pages(file.clone(), row_group)?;
             }
         }
         Ok(parquet_file)
@@ -118,13 +117,13 @@ impl ParquetFile {
     /// Checks the pages, and the values that their types and statistics do not prove valid.
     pub fn validate_rows(
         &self,
-        path: &Path,
+        input: &InputFile,
         range: &RowRange,
         options: &FormatOptions,
     ) -> SqlResult<()> {
         let row_group = self.metadata.metadata().row_group(range.row_group_index);
         if range.rows.start == 0 {
-            self.check_pages(File::open(path)?, row_group)?;
+            self.check_pages(input.open_reader()?, row_group)?;
         }
         let fields = self
             .mapping
@@ -135,23 +134,23 @@ impl ParquetFile {
         if fields.is_empty() {
             return Ok(());
         }
-        self.read_fields(path, range, &fields, options, |_| Ok(()))
+        self.read_fields(input, range, &fields, options, |_| Ok(()))
     }
 
     /// Passes the converted rows to `consume`.
     pub fn read_batches(
         &self,
-        path: &Path,
+        input: &InputFile,
         range: &RowRange,
         options: &FormatOptions,
         mut consume: impl FnMut(RecordBatch) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        self.read_fields(path, range, &self.mapping.fields, options, |arrays| {
+        self.read_fields(input, range, &self.mapping.fields, options, |arrays| {
             consume(RecordBatch::try_new(self.mapping.schema.clone(), arrays)?)
         })
     }
 
-    fn check_pages(&self, file: File, row_group: &RowGroupMetaData) -> SqlResult<()> {
+    fn check_pages(&self, file: FileReader, row_group: &RowGroupMetaData) -> SqlResult<()> {
         let (file, row_count) = (Arc::new(file), row_group.num_rows().max(0) as usize);
         for (index, column) in &self.mapping.fields {
             let Some(chunk) = self.find_column_chunk(row_group, *index) else { continue };
@@ -191,7 +190,7 @@ impl ParquetFile {
 
     fn read_fields(
         &self,
-        path: &Path,
+        input: &InputFile,
         range: &RowRange,
         fields: &[(usize, TableColumn)],
         options: &FormatOptions,
@@ -203,7 +202,7 @@ impl ParquetFile {
             fields.iter().map(|field| field.0),
         );
         let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(
-            File::open(path)?,
+            input.open_reader()?,
             self.metadata.clone(),
         )
         .with_row_groups(vec![range.row_group_index])

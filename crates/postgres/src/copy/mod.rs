@@ -1,11 +1,13 @@
 //! The data formats of `COPY`.
 
+mod arrow_output;
 mod arrow_stream;
 mod binary;
 mod lines;
 mod output;
 
 use arrow::array::RecordBatch;
+pub use arrow_output::ArrowEncoder;
 pub use output::CopyWriter;
 use rumordb_sql::TimeZone;
 use rumordb_statement::{

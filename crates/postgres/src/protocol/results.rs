@@ -10,12 +10,12 @@ use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::{Message, PgWireFrontendMessage};
 use rumordb_sql::{PgType, ResultColumn};
-use rumordb_statement::{CopyInPlan, Node, Outcome, RowSource, Rows};
+use rumordb_statement::{CopyInPlan, Encoding, Node, Outcome, RowSource, Rows};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::connection::{Connection, Failure, ProtocolResult};
 use super::transport::{HEADER_BYTES, Received, Transport, read_message_length};
-use crate::copy::{CopyWriter, build_decoder};
+use crate::copy::{ArrowEncoder, CopyWriter, build_decoder};
 use crate::values::{EncodedRows, Format, RowEncoder, get_type_modifier};
 
 /// The size up to which a batch is encoded on a network thread.
@@ -64,6 +64,9 @@ impl Connection {
         match outcome {
             Outcome::Completed(tag) => Ok(tag),
             Outcome::Rows(rows) => self.send_described_rows(rows).await,
+            Outcome::CopyOut(rows, format) if format.encoding == Encoding::Arrow => {
+                self.send_arrow_stream(rows).await
+            }
             Outcome::CopyOut(rows, format) => self.send_copy_data(rows, CopyWriter(format)).await,
             Outcome::CopyIn(plan) => Box::pin(self.receive_copy_data(&plan)).await,
             Outcome::Deallocate(name) => {
@@ -172,6 +175,23 @@ impl Connection {
         }
         let tag = self.send_rows(&mut cursor, None).await?.unwrap_or_default();
         self.write_copy_data([&header, trailer].concat().into())?;
+        self.transport.write_message(CopyDone::new())?;
+        Ok(tag)
+    }
+
+    async fn send_arrow_stream(&mut self, rows: Rows) -> ProtocolResult<String> {
+        self.write_notices()?;
+        let (encoder, column_count) = (ArrowEncoder::new(&rows.columns)?, rows.columns.len());
+        let (header, trailer) = encoder.build_header_and_trailer()?;
+        let response = CopyOutResponse::new(1, column_count as i16, vec![1; column_count]);
+        self.transport.write_message(response)?;
+        self.write_copy_data(header.into())?;
+        let batches = (self.session.get_node())
+            .convert_stream(rows.source.into_stream(), move |batch| encoder.encode_batch(batch));
+        let mut cursor =
+            RowCursor { batches, pending: EncodedRows::default(), command: rows.command };
+        let tag = self.send_rows(&mut cursor, None).await?.unwrap_or_default();
+        self.write_copy_data(trailer.into())?;
         self.transport.write_message(CopyDone::new())?;
         Ok(tag)
     }

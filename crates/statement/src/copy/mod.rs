@@ -101,9 +101,6 @@ pub fn plan_copy(statement: CopyStatement, name_scope: &NameScope) -> SqlResult<
         }
         CopySource::Query(query) => ast::Statement::Query(query),
     };
-    if format.encoding == Encoding::Arrow {
-        return Err(SqlError::unsupported("COPY TO in the format arrow"));
-    }
     Ok(PlanKind::CopyOut(query.into(), format))
 }
 

@@ -27,6 +27,8 @@ pub enum ExportSubject {
     Conflicts,
     /// `export_table(token, partition, name)`, as Parquet.
     Table(String),
+    /// `export_table_files(token, partition, name)`, as Parquet files with an empty row between them.
+    TableFiles(String),
 }
 
 /// Parses a call of a built-in procedure. Consumes nothing if the statement is not one.
@@ -68,6 +70,9 @@ fn match_procedure(name: &str, arguments: &[String]) -> Option<Statement> {
         ("export_catalog", [_, _]) => build_export(ExportSubject::Catalog)?,
         ("export_conflicts", [_, _]) => build_export(ExportSubject::Conflicts)?,
         ("export_table", [_, _, name]) => build_export(ExportSubject::Table(name.clone()))?,
+        ("export_table_files", [_, _, name]) => {
+            build_export(ExportSubject::TableFiles(name.clone()))?
+        }
         ("add_node", [_, ..]) => ControlStatement::ChangeLayout(LayoutRequest::AddNodes(
             arguments.chunks(6).map(parse_new_node).collect::<Option<_>>()?,
         )),

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use arrow::datatypes::{Field, Schema};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rumordb_replication::NodeState;
 use rumordb_sql::ResultColumn;
-use rumordb_storage::Storage;
+use rumordb_storage::{SnapshotPart, Storage, TableSnapshot};
 use rumordb_transaction::{Reservation, decode_token, encode_token};
 use rumordb_types::{ColumnType, PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector};
 use serde_json::json;
@@ -21,12 +22,14 @@ use crate::parser::{BackupCall, ExportSubject};
 use crate::plan::check::list_current_checks;
 use crate::plan::find_table;
 use crate::system::{SystemTable, stream_local_conflicts};
-use crate::values::{build_batch, describe_columns};
+use crate::values::build_batch;
 
 /// How long a replica waits for the commits of the cut.
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an export waits for other exports. `rumordb backup` then asks the next replica.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The uncompressed size from which a segment has a file of its own. Smaller ones are merged soon.
+const MIN_SEPARATE_SEGMENT_BYTES: u64 = 1 << 20;
 
 /// Returns the columns of the result of any [`BackupCall`].
 pub fn describe_backup_call() -> Arc<[ResultColumn]> {
@@ -114,14 +117,32 @@ fn open_export(
         }
         ExportSubject::Conflicts => {
             let batches = stream_local_conflicts(storage.clone(), partition, cut.clone())?;
-            encode_parquet(&SystemTable::Conflicts.list_columns(), batches)
+            let columns = SystemTable::Conflicts.list_columns();
+            let fields = columns
+                .iter()
+                .map(|column| Field::new(&column.name, column.column_type.to_arrow(), true));
+            encode_parquet(&Schema::new(fields.collect_vec()), batches)
         }
-        ExportSubject::Table(name) => {
-            let table = find_table(&*storage.read_catalog(cut)?, &name)?;
-            let snapshot = storage.read_snapshot(partition, &table.schema, cut)?;
+        ExportSubject::Table(ref name) | ExportSubject::TableFiles(ref name) => {
+            let table = find_table(&*storage.read_catalog(cut)?, name)?;
+            let mut snapshot = storage.read_snapshot(partition, &table.schema, cut)?;
             let schema = Arc::new(table.build_schema_without_dropped_columns());
-            let columns = describe_columns(&schema, &(0..schema.columns.len()).collect_vec());
-            encode_parquet(&columns, stream::iter(read_snapshot_batches(schema, snapshot)).boxed())
+            let encode_snapshot = move |snapshot| {
+                let batches = read_snapshot_batches(schema.clone(), snapshot);
+                encode_parquet(&schema.to_arrow(), stream::iter(batches).boxed())
+            };
+            // The file of a segment stays the same until one of its rows changes.
+            let is_separate = |part: &mut SnapshotPart| {
+                matches!(subject, ExportSubject::TableFiles(_))
+                    && part.segment.get_value_byte_count() >= MIN_SEPARATE_SEGMENT_BYTES
+            };
+            let separate_parts = snapshot.parts.extract_if(.., is_separate).collect_vec();
+            let first_file = encode_snapshot(snapshot)?;
+            let other_files = stream::iter(separate_parts).map(move |part| {
+                let chunks = encode_snapshot(TableSnapshot { parts: vec![part] })?;
+                SqlResult::Ok(stream::iter([Ok(Vec::new())]).chain(chunks))
+            });
+            Ok(first_file.chain(other_files.try_flatten()).boxed())
         }
     }
 }

@@ -99,6 +99,7 @@ use crate::values::Argument;
 pub use backup::describe_backup_call;
 pub use control::describe_show;
 pub use outcome::{BatchStream, Notice, Outcome, RowSource, Rows};
+pub use parquet_export::encode_parquet;
 pub use preparation::{PreparedStatement, UnparsedStatement};
 pub use row_writer::write_task_rows;
 pub use settings::Settings;

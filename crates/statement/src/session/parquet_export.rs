@@ -1,4 +1,4 @@
-//! Encodes a replica's rows as a Parquet file, with one row group in memory at a time.
+//! Encodes rows as a Parquet file, with one row group in memory at a time.
 
 use std::sync::Arc;
 
@@ -14,9 +14,9 @@ use parquet::errors::ParquetError;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use rumordb_segment::VECTOR_SIZE;
-use rumordb_sql::{ResultColumn, cast_array};
+use rumordb_sql::cast_array;
 use rumordb_storage::{SnapshotPart, TableSnapshot};
-use rumordb_types::{ColumnType, SqlError, SqlResult, TableSchema};
+use rumordb_types::{SqlError, SqlResult, TableSchema};
 
 use super::BatchStream;
 use super::bulk::measure_batch;
@@ -29,7 +29,7 @@ const BATCH_BYTES: usize = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 
 /// The consecutive parts of a file.
-pub(super) type FileChunks = BoxStream<'static, SqlResult<Vec<u8>>>;
+pub type FileChunks = BoxStream<'static, SqlResult<Vec<u8>>>;
 
 /// Iterates over all columns of the rows of `snapshot`.
 pub(super) fn read_snapshot_batches(
@@ -67,13 +67,10 @@ pub(super) fn read_snapshot_batches(
 
 /// Returns the file that holds `batches`. Parquet's intervals have neither signs nor microseconds,
 /// so an `INTERVAL` is stored as its text.
-pub(super) fn encode_parquet(
-    columns: &[ResultColumn],
-    batches: BatchStream,
-) -> SqlResult<FileChunks> {
-    let fields = columns.iter().map(|column| match column.column_type {
-        ColumnType::Interval => Field::new(&column.name, DataType::Utf8, true),
-        other => Field::new(&column.name, other.to_arrow(), true),
+pub fn encode_parquet(schema: &Schema, batches: BatchStream) -> SqlResult<FileChunks> {
+    let fields = schema.fields().iter().map(|field| match field.data_type() {
+        DataType::Interval(_) => Field::new(field.name(), DataType::Utf8, true),
+        other => Field::new(field.name(), other.clone(), true),
     });
     let schema = Arc::new(Schema::new(fields.collect_vec()));
     let mut writer = create_writer(schema.clone()).map_err(convert_error)?;
