@@ -14,6 +14,7 @@ pytest_plugins = [
     "support.datasets",
     "support.dbt",
     "support.disk_faults",
+    "support.host_names",
     "support.stores",
 ]
 

@@ -1,27 +1,11 @@
 """Nodes whose host names resolve to changing addresses."""
 
-import os
-import socket
-
 import psycopg
-import pytest
-from support.cluster import fetch_value, get_node_paths, run_program, wait_until
+from support.cluster import fetch_value, get_node_paths, wait_until
 from support.connections import connect_with_token, try_connect
 from support.node_states import wait_for_node_state
 
 HOST_NAME, NEW_ADDRESS = "moved.rumordb.test", "127.0.9.9"
-
-
-@pytest.fixture
-def hosts_file(tmp_path):
-    """The path of a file that replaces /etc/hosts in the mount namespace of the test."""
-    if os.geteuid() != 0 or len(socket.if_nameindex()) > 1:
-        pytest.skip("needs root, and the namespaces of tests/system/isolated-python")
-    path = tmp_path / "hosts"
-    path.write_text("127.0.0.1 localhost\n")
-    run_program("mount", "--bind", path, "/etc/hosts")
-    yield path
-    run_program("umount", "/etc/hosts")
 
 
 def test_node_rejoins_with_a_new_address(start_cluster, spawn_node, hosts_file):
