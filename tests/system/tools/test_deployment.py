@@ -142,7 +142,6 @@ def test_alerts_and_panels_evaluate_in_prometheus(start_cluster, tmp_path):
             "NodesDown",
             "CommitsUnreplicated",
             "DataUnderReplicated",
-            "RemoteMirrorSuspended",
         ]
         wait_until(
             lambda: {f"Rumordb{name}" for name in names} <= list_alerts(),

@@ -372,7 +372,7 @@ def test_load_refuses_an_unknown_time_zone(cluster, tmp_path):
 @pytest.mark.parametrize(
     "url",
     [
-        "s3://backups/monday",
+        "s3:/backups/monday",
         "gs:/backups/monday",
         "abfss://backups@account/monday",
         "file://monday",
