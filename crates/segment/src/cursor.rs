@@ -20,6 +20,8 @@ use crate::{Column, Dictionary, VECTOR_SIZE, check_integrity};
 
 /// Rows that are further apart are decoded one by one, and not with their whole vector.
 const SPARSE_ROW_DISTANCE: usize = 24;
+/// The number of such rows by which the prefetch of their values runs ahead.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Reads a column, with read-ahead when access is sequential.
 ///
@@ -38,6 +40,12 @@ struct ColumnPages {
 }
 
 impl ColumnPages {
+    /// Prefetches as many of the ascending `rows` as the caller is about to read, at a fixed distance.
+    fn prefetch_later_rows(&self, rows: &[u32], row_count: usize) {
+        let rows = rows.get(PREFETCH_DISTANCE..).unwrap_or_default();
+        self.vectors.prefetch_rows(&rows[..rows.len().min(row_count).min(2 * PREFETCH_DISTANCE)]);
+    }
+
     fn read_vector_page(&mut self, column: &Column, vector_index: usize) -> SqlResult<&[u8]> {
         self.vectors.read_page(column, &mut self.bytes.page_reader, vector_index)
     }
@@ -272,6 +280,7 @@ impl ColumnCursor {
                 append_rows(rows, &mut codes, &mut self.scratch, unpack)?;
                 continue;
             }
+            self.reader.prefetch_later_rows(&row_indices[codes.len()..], rows.len());
             let ((packed, _), start) =
                 (read_packed_codes(&self.column, &mut self.reader, vector_index)?, codes.len());
             codes.extend(rows.iter().map(|&row| packed.get_value(row as usize % VECTOR_SIZE)));
@@ -303,6 +312,7 @@ impl ColumnCursor {
     fn take_integers(&mut self, row_indices: &[u32]) -> SqlResult<ArrayRef> {
         let mut values = Vec::with_capacity(row_indices.len());
         for (vector_index, group) in split_by_vector(row_indices) {
+            self.reader.prefetch_later_rows(&row_indices[values.len()..], group.len());
             let (vector, row_count) = find_vector(&self.column, vector_index)?;
             let page = self.reader.read_vector_page(&self.column, vector_index)?;
             let page = OffsetPage::parse_page(&vector, row_count, page)?;

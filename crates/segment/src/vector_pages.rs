@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use rumordb_types::SqlResult;
 
-use crate::Column;
 use crate::cache::{CacheKey, Cacheable};
 use crate::footer::VectorDescriptor;
 use crate::page::PageReader;
+use crate::{Column, VECTOR_SIZE};
 
 /// The number of consecutive vectors whose pages are one entry of the cache.
 const VECTORS_PER_GROUP: usize = 64;
@@ -20,6 +20,7 @@ const VECTORS_PER_GROUP: usize = 64;
 const MIN_SCAN_DIVISOR: usize = 4;
 /// The number of groups after a missed one that are read ahead.
 const READ_AHEAD_GROUP_COUNT: usize = 2;
+const CACHE_LINE_SIZE: usize = 64;
 
 /// Where a cursor gets the pages of vectors.
 pub enum VectorPages {
@@ -62,6 +63,28 @@ impl VectorPages {
                 read_ahead_end: 0,
             }),
             false => Self::Uncached,
+        }
+    }
+
+    /// Starts to load the cache lines of those of the ascending `rows` that are in the group which was read
+    /// last. The position of a value in its page is about that of its row in the vector.
+    pub fn prefetch_rows(&self, rows: &[u32]) {
+        let Self::Cached(GroupReader { last_group: Some((group_index, Some(group))), .. }) = self
+        else {
+            return;
+        };
+        for &row in rows {
+            let vector_index = row as usize / VECTOR_SIZE;
+            if vector_index / VECTORS_PER_GROUP != *group_index {
+                break;
+            } else if let Some(&[start, end, ..]) =
+                group.offsets.get(vector_index % VECTORS_PER_GROUP..)
+            {
+                let offset = start + (end - start) * (row as usize % VECTOR_SIZE) / VECTOR_SIZE;
+                let address = group.bytes.as_ptr().wrapping_add(offset);
+                crate::prefetch_address(address);
+                crate::prefetch_address(address.wrapping_add(CACHE_LINE_SIZE));
+            }
         }
     }
 
@@ -133,7 +156,7 @@ impl GroupReader {
 impl PageGroup {
     fn read_group(reader: &mut PageReader, vectors: &[VectorDescriptor]) -> SqlResult<Self> {
         /// The validity bitmap and offsets of 64 bits. A damaged footer can state a higher length.
-        const MAX_PAGE_LENGTH: usize = crate::VECTOR_SIZE * 65 / 8;
+        const MAX_PAGE_LENGTH: usize = VECTOR_SIZE * 65 / 8;
         let lengths = vectors.iter().map(|vector| MAX_PAGE_LENGTH.min(vector.page.length as usize));
         let (mut bytes, mut offsets) = (Vec::with_capacity(lengths.sum()), vec![0]);
         vectors.last().inspect(|vector| reader.prefetch_through(vector.page));

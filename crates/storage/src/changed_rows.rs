@@ -5,7 +5,7 @@
 //! all operations of a key in that replica are in the floor, the key has the same row at both cuts.
 //! Neither cut needs to precede the other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -17,7 +17,9 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Storage;
+use crate::operation::{Key, Row};
 use crate::replica::Replica;
+use crate::row_cache::RowSource;
 
 /// A few keys can have many recent operations, so this many are read for each permitted key.
 const MAX_OPERATIONS_PER_KEY: usize = 16;
@@ -124,7 +126,7 @@ impl Storage {
         if replica.has_expiry_changes(schema.id, &range) {
             return Ok(None);
         }
-        let (mut keys, mut operation_count) = (BTreeSet::new(), 0);
+        let (mut keys, mut operation_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
             let row_indices = segment.commits.find_rows_outside(&range.floor)?;
             operation_count += row_indices.len() as usize;
@@ -132,19 +134,54 @@ impl Storage {
                 return Ok(None);
             } else if !row_indices.is_empty() {
                 let row_indices = row_indices.iter().collect_vec();
-                keys.extend(segment.read_keys(&row_indices)?);
-                for provenance in segment.commits.read_provenances(&row_indices)? {
+                let provenances = segment.commits.read_provenances(&row_indices)?;
+                for (key, provenance) in
+                    segment.read_keys(&row_indices)?.into_iter().zip_eq(provenances)
+                {
+                    keys.entry(key).or_default().push(provenance.commit.id);
                     bounds.add_commit(provenance.commit.id, cut);
                 }
             }
         }
-        let keys = keys.into_iter().collect_vec();
         let rows = match keys.len() {
             0 => Vec::new(),
             key_count if key_count > max_key_count => return Ok(None),
-            _ => self.read_rows(partition, schema, &keys, cut)?,
+            _ => self.read_changed_rows(&replica, schema, &keys, &range, cut)?,
         };
-        Ok(Some(ChangedRows { range, rows: keys.into_iter().zip(rows).collect(), bounds }))
+        Ok(Some(ChangedRows { range, rows: keys.into_keys().zip(rows).collect(), bounds }))
+    }
+
+    /// Returns the rows at `cut` of `keys`, each of which has its commits outside the floor of `range`.
+    fn read_changed_rows(
+        &self,
+        replica: &Replica,
+        schema: &TableSchema,
+        keys: &BTreeMap<Key, Vec<CommitId>>,
+        range: &CutRange,
+        cut: &VersionVector,
+    ) -> SqlResult<Vec<Option<Row>>> {
+        let (partition, erasures) = (replica.partition.id, &replica.erasures);
+        if !replica.list_expiries(schema.id, &range.ceiling).is_empty()
+            || erasures.list_unfinished_commits(&range.ceiling).next().is_some()
+        {
+            return self.read_rows(partition, schema, &keys.keys().cloned().collect_vec(), cut);
+        }
+        let erasure_count = erasures.list_commits(&range.ceiling).count();
+        let source = RowSource { partition, schema: schema.clone(), erasure_count };
+        let is_in_range =
+            |other: &VersionVector| other.covers(&range.floor) && range.ceiling.covers(other);
+        let time = self.clock.get_unix_microseconds();
+        let mut rows =
+            self.row_cache.lock().find_rows(&source, keys.iter(), cut, is_in_range, time);
+        let missing_keys = keys.keys().zip(&rows).filter(|(_, row)| row.is_none());
+        let missing_keys = missing_keys.map(|(key, _)| key.clone()).collect_vec();
+        if !missing_keys.is_empty() {
+            let new_rows = self.read_rows(partition, schema, &missing_keys, cut)?;
+            self.row_cache.lock().insert_rows(source, missing_keys, &new_rows, cut);
+            let missing_rows = rows.iter_mut().filter(|row| row.is_none());
+            missing_rows.zip_eq(new_rows).for_each(|(row, new_row)| *row = Some(new_row));
+        }
+        Ok(rows.into_iter().flatten().collect())
     }
 
     /// Returns the number of erasures that the replica of `partition` holds in `cut`, or at all.

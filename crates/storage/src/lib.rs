@@ -53,6 +53,7 @@ mod repair;
 mod replay;
 mod replica;
 mod resolution;
+mod row_cache;
 mod row_difference;
 mod segment_delta;
 mod snapshot;

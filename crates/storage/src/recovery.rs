@@ -102,6 +102,7 @@ impl Storage {
             verification: Mutex::default(),
             salvaged_replicas: Mutex::default(),
             release_times: Mutex::default(),
+            row_cache: Mutex::default(),
             lacks_checkpoint_space: Default::default(),
             is_erasure_awaited: Default::default(),
             is_discard_awaited: Default::default(),

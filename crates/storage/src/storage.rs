@@ -87,6 +87,7 @@ pub struct Storage {
     pub(crate) verification: Mutex<Verification>,
     pub(crate) salvaged_replicas: Mutex<Vec<Arc<SalvagedReplica>>>,
     pub(crate) release_times: Mutex<ReleaseTimes>,
+    pub(crate) row_cache: Mutex<crate::row_cache::RowCache>,
     /// Whether the last checkpoint has failed because the disk was full.
     pub(crate) lacks_checkpoint_space: AtomicBool,
     /// Whether `VACUUM` has polled this node since the last interrupted search for expired rows.

@@ -183,6 +183,20 @@ def test_keys_of_a_small_input_restrict_the_scans_of_large_tables(start_cluster)
         assert fetch_rows(connection, restricted_queries[1])[0][0] > 0
 
 
+def test_first_rows_of_many_matches_equal_those_of_a_scan(start_cluster):
+    connection = create_shop(start_cluster(3, memory_mib=1024))
+    connection.execute("UPDATE sales SET sold_at = NULL WHERE sale_id % 100000 < 300")
+    connection.execute(f"DELETE FROM sales WHERE sale_id > {SALE_COUNT - 9000} AND quantity > 2")
+    condition = f"item_id IN ({', '.join(map(str, range(100, 400)))})"
+    for other_condition in ["true", "quantity % 7 = 2", "sale_id % 1000000 < 50000"]:
+        for ordering in ["sold_at DESC", "sold_at DESC NULLS LAST", "sold_at", "quantity DESC"]:
+            query = f"SELECT * FROM sales WHERE {{}} AND {other_condition} ORDER BY {ordering}, sale_id LIMIT 15"
+            opaque_condition = f"CASE WHEN {condition} THEN sale_id ELSE -1 END >= 0"
+            expected_rows = fetch_rows(connection, query.format(opaque_condition))
+            assert len(expected_rows) == 15
+            assert fetch_rows(connection, query.format(condition)) == expected_rows, query
+
+
 def test_repeated_searches_build_an_index(start_cluster):
     connection = create_shop(start_cluster(1), 200_000)
     query = "SELECT sum(quantity) FROM sales WHERE customer_id = 14728"

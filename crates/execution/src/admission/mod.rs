@@ -35,6 +35,8 @@ pub(crate) use self::ticket::Ticket;
 use crate::QueryId;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(2);
+/// The same while only short queries run, and memory is ample.
+const RELAXED_REVIEW_INTERVAL: Duration = Duration::from_millis(16);
 /// The time that an evicted query has to free its memory, before the next one is evicted.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -163,6 +165,17 @@ impl Admission {
         let mut tickets = self.tickets.lock();
         tickets.retain(|_, ticket| ticket.strong_count() > 0);
         tickets.values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Does what [`Self::review_queries`] does, before a poll of a short query.
+    fn review_short_queries(&self) {
+        let NodeMemory { process_free_size, pool, limit, .. } = &self.node_memory;
+        if process_free_size.load(Relaxed) < limit / 2
+            || pool.reserved() > limit / 4
+            || self.reviewed_at.lock().elapsed() >= RELAXED_REVIEW_INTERVAL
+        {
+            self.review_queries();
+        }
     }
 
     /// Pauses, resumes and evicts queries, unless that was just done.

@@ -113,7 +113,10 @@ impl Ticket {
 
     /// Waits while the query is paused, and then counts it as running until the result is dropped.
     pub fn poll_turn(&self, context: &Context) -> Poll<Turn<'_>> {
-        self.admission.review_queries();
+        match self.get_usage().get_level() {
+            0 => self.admission.review_short_queries(),
+            _ => self.admission.review_queries(),
+        }
         let mut activity = self.activity.lock();
         if !activity.is_paused {
             activity.running_poll_count += 1;

@@ -37,6 +37,7 @@ pub(crate) use self::filter::evaluate_predicate;
 pub(crate) use self::indexing::maintain_indexes;
 pub use self::overlay::{EncodedWrites, TableOverlay};
 pub use self::pruning::ScanPruner;
+use self::pruning::split_vectors;
 use self::reader::ScanProgram;
 use self::top_rows::TopRows;
 pub(crate) use self::top_rows::limit_scan;
@@ -161,6 +162,7 @@ impl TableScanExec {
         let filter_columns = self.program.filters.iter().flat_map(|filter| &filter.columns);
         let columns = filter_columns.chain(self.get_projection()).copied().unique().collect_vec();
         let partition_count = self.properties.partitioning.partition_count();
+        let top_rows = self.top_rows.clone();
         Box::pin(async move {
             let mut snapshot = match overlay.as_deref() {
                 Some(TableOverlay { difference: Some(difference), .. }) => {
@@ -176,9 +178,16 @@ impl TableScanExec {
                 let partition = environment.get_partition().and_then(|id| layout.get_partition(id));
                 overlay.apply_writes(&table, partition, &mut snapshot)?;
             }
-            if !pruner.exclude_other_keys(&table, &mut snapshot)? {
-                let selected = pruner.select_few_rows(&table, &columns, &snapshot, &environment);
-                snapshot = selected.await?.unwrap_or(snapshot);
+            if !pruner.exclude_other_keys(&table, &mut snapshot)?
+                && let Some(found) = pruner.find_few_rows(&table, &snapshot, &environment).await?
+            {
+                if top_rows.is_some_and(|top_rows| top_rows.skips_most_rows(&found)) {
+                    environment.add_rows_scanned(found.examined_row_count as u64);
+                    let ranges = split_vectors(&found.list_vectors(&snapshot), partition_count);
+                    return Ok(Arc::new(ScanWork::new(snapshot, ranges)));
+                }
+                snapshot =
+                    found.copy_rows(&table, &columns, &environment).await?.unwrap_or(snapshot);
             }
             let ranges = pruner.split_snapshot(&snapshot, partition_count);
             Ok(Arc::new(ScanWork::new(snapshot, ranges)))

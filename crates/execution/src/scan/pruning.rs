@@ -72,15 +72,20 @@ impl ScanPruner {
 
     /// Returns the ascending indices of the vectors of `segment` that can hold a matching row.
     pub fn select_vectors(&self, segment: &Segment) -> Vec<usize> {
-        let mut indices: Vec<_> = (0..segment.get_vector_count()).collect();
-        for (id, constraint) in &self.constraints {
-            let column = segment.get_column(*id).filter(|column| {
+        let find_column = |(id, constraint): &(ColumnId, Constraint)| {
+            segment.get_column(*id).filter(|column| {
                 column.get_null_count() < segment.get_row_count()
                     && column
                         .get_bounds()
                         .is_none_or(|(min, max)| constraint.overlaps_bounds(min, max))
-            });
-            let Some(column) = column else { return Vec::new() };
+            })
+        };
+        let Some(columns) = self.constraints.iter().map(find_column).collect::<Option<Vec<_>>>()
+        else {
+            return Vec::new();
+        };
+        let mut indices: Vec<_> = (0..segment.get_vector_count()).collect();
+        for (column, (_, constraint)) in columns.into_iter().zip(&self.constraints) {
             if let Some((low, high)) =
                 constraint.find_integer_bounds().filter(|_| column.has_integer_values())
             {
@@ -133,9 +138,14 @@ impl ScanPruner {
         for (id, (min, max)) in ranges {
             if let Some(column) =
                 segment.get_column(id).filter(|column| column.has_integer_values())
-                && !rows.is_empty()
+                && !list_vectors(rows).all(|index| {
+                    column
+                        .get_vector_bounds(index)
+                        .is_some_and(|(low, high)| min <= low && high <= max)
+                })
             {
-                let values = column.open_cursor().take_distinct_rows(rows)?;
+                let mut cursor = column.open_scan_cursor(list_vectors(rows).count());
+                let values = cursor.take_distinct_rows(rows)?;
                 let values = IntegerVector::from_array(&values)?.to_integers();
                 *rows =
                     filter_values(rows, &pack_bits(&values, |value| (min..=max).contains(&value)));
@@ -159,16 +169,7 @@ impl ScanPruner {
                     .map(|index| (part_index, index)),
             );
         }
-        let build_range = |vectors: &[(usize, usize)]| ScanRange {
-            part_index: vectors[0].0,
-            vector_indices: vectors.iter().map(|(_, index)| *index).collect(),
-        };
-        let compute_start = |thread: usize| (thread * vectors.len()).div_ceil(thread_count);
-        let build_ranges = |thread| {
-            let vectors = &vectors[compute_start(thread)..compute_start(thread + 1)];
-            vectors.chunk_by(|left, right| left.0 == right.0).map(build_range).collect()
-        };
-        (0..thread_count).map(build_ranges).collect()
+        split_vectors(&vectors, thread_count)
     }
 
     /// If the filters enumerate primary keys, excludes the rows that the key index rules out, and
@@ -252,6 +253,28 @@ impl Constraint {
                 .is_some_and(|value| value <= max),
         }
     }
+}
+
+/// Divides `vectors`, each of which has the index of its part and its own, evenly into `thread_count` lists.
+pub(super) fn split_vectors(
+    vectors: &[(usize, usize)],
+    thread_count: usize,
+) -> Vec<Vec<ScanRange>> {
+    let build_range = |vectors: &[(usize, usize)]| ScanRange {
+        part_index: vectors[0].0,
+        vector_indices: vectors.iter().map(|(_, index)| *index).collect(),
+    };
+    let compute_start = |thread: usize| (thread * vectors.len()).div_ceil(thread_count);
+    let build_ranges = |thread| {
+        let vectors = &vectors[compute_start(thread)..compute_start(thread + 1)];
+        vectors.chunk_by(|left, right| left.0 == right.0).map(build_range).collect()
+    };
+    (0..thread_count).map(build_ranges).collect()
+}
+
+/// Iterates over the indices of the vectors of the ascending `rows`.
+pub(super) fn list_vectors(rows: &[u32]) -> impl Iterator<Item = usize> {
+    rows.iter().map(|&row| row as usize / VECTOR_SIZE).dedup()
 }
 
 /// Returns an upper bound of the distinct values of `column`, without reading a page.

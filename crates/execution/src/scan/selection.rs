@@ -18,6 +18,7 @@ use rumordb_types::{SqlResult, TableSchema};
 
 use super::ScanPruner;
 use super::indexing::index_searched_column;
+use super::pruning::list_vectors;
 use crate::TaskEnvironment;
 use crate::runtime::{TimeSlice, convert_join_error};
 
@@ -38,6 +39,43 @@ const BYTES_PER_VALUE: usize = 32;
 /// The rows of a part that may match, or `None` if they are too many, and the examined row count.
 type PartSelection = (Option<Vec<u32>>, usize);
 
+/// The result of a search in a snapshot.
+pub(super) struct FoundRows<'a> {
+    /// Parts of the snapshot, each with ascending rows.
+    pub sources: Vec<(&'a SnapshotPart, Vec<u32>)>,
+    pub row_count: usize,
+    pub examined_row_count: usize,
+}
+
+impl FoundRows<'_> {
+    /// Returns a snapshot with `columns` of these rows, unless they do not fit in memory.
+    pub async fn copy_rows(
+        &self,
+        table: &TableSchema,
+        columns: &[usize],
+        environment: &TaskEnvironment,
+    ) -> SqlResult<Option<TableSnapshot>> {
+        let selected = copy_rows(table, columns, &self.sources, environment).await?;
+        if selected.is_some() {
+            // The scan counts the copied rows.
+            let row_count = self.examined_row_count.saturating_sub(self.row_count);
+            environment.add_rows_scanned(row_count as u64);
+        }
+        Ok(selected)
+    }
+
+    /// Returns the index in the searched `snapshot` and the vector index of each vector with any of these rows.
+    pub fn list_vectors(&self, snapshot: &TableSnapshot) -> Vec<(usize, usize)> {
+        let mut vectors = Vec::new();
+        for (part, rows) in &self.sources {
+            let part_index = snapshot.parts.iter().position(|other| std::ptr::eq(other, *part));
+            let part_index = part_index.expect("each source is a part of the snapshot");
+            vectors.extend(list_vectors(rows).map(|index| (part_index, index)));
+        }
+        vectors
+    }
+}
+
 impl ScanPruner {
     /// Returns a snapshot of at most one segment, with `columns` of at least the matching rows of
     /// `snapshot`. Returns `None` if those rows are too many, or too large.
@@ -48,6 +86,19 @@ impl ScanPruner {
         snapshot: &TableSnapshot,
         environment: &TaskEnvironment,
     ) -> SqlResult<Option<TableSnapshot>> {
+        match self.find_few_rows(table, snapshot, environment).await? {
+            Some(found) => found.copy_rows(table, columns, environment).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Finds at least the matching rows of `snapshot`, unless they are too many.
+    pub(super) async fn find_few_rows<'a>(
+        self: &Arc<Self>,
+        table: &TableSchema,
+        snapshot: &'a TableSnapshot,
+        environment: &TaskEnvironment,
+    ) -> SqlResult<Option<FoundRows<'a>>> {
         let parts = &snapshot.parts;
         let stored_row_count: usize = parts.iter().map(|part| part.segment.get_row_count()).sum();
         if !self.has_constraints() || stored_row_count < MIN_STORED_ROW_COUNT {
@@ -78,14 +129,9 @@ impl ScanPruner {
         let count_rows = |rows: &Vec<Vec<u32>>| rows.iter().map(Vec::len).sum::<usize>();
         let Some(rows) = rows.filter(|rows| count_rows(rows) <= row_limit) else { return Ok(None) };
         let row_count = count_rows(&rows);
-        let sources = searches.iter().map(|(part, _)| &*part.segment).zip(rows);
-        let sources = sources.filter(|(_, rows)| !rows.is_empty()).collect_vec();
-        let selected = copy_rows(table, columns, &sources, environment).await?;
-        if selected.is_some() {
-            // The scan counts the copied rows.
-            environment.add_rows_scanned(examined_row_count.saturating_sub(row_count) as u64);
-        }
-        Ok(selected)
+        let sources = searches.iter().map(|(part, _)| *part).zip(rows);
+        let sources = sources.filter(|(_, rows)| !rows.is_empty()).collect();
+        Ok(Some(FoundRows { sources, row_count, examined_row_count }))
     }
 
     async fn search_parts(
@@ -163,7 +209,7 @@ impl ScanPruner {
 async fn copy_rows(
     table: &TableSchema,
     columns: &[usize],
-    sources: &[(&Segment, Vec<u32>)],
+    sources: &[(&SnapshotPart, Vec<u32>)],
     environment: &TaskEnvironment,
 ) -> SqlResult<Option<TableSnapshot>> {
     /// The largest copy, which is not reserved while the scan reads it.
@@ -174,7 +220,8 @@ async fn copy_rows(
     let columns = columns.iter().map(|&index| &table.columns[index]);
     let columns = columns.map(|column| (column.id, column.column_type)).collect_vec();
     let (mut value_count, mut long_value_size) = (0, 0);
-    for ((id, _), (segment, rows)) in columns.iter().cartesian_product(sources) {
+    for ((id, _), (SnapshotPart { segment, .. }, rows)) in columns.iter().cartesian_product(sources)
+    {
         value_count += rows.len();
         if let Some(column) = segment.get_column(*id).filter(|column| column.may_have_long_values())
         {
@@ -190,8 +237,8 @@ async fn copy_rows(
     let schema = SegmentSchema { columns: columns.clone(), key_columns: Vec::new() };
     let (mut writer, mut time_slice) = (SegmentWriter::for_block(schema), TimeSlice::start());
     for (id, column_type) in columns {
-        for (segment, rows) in sources {
-            let vector_count = rows.iter().map(|&row| row as usize / VECTOR_SIZE).dedup().count();
+        for (SnapshotPart { segment, .. }, rows) in sources {
+            let vector_count = list_vectors(rows).count();
             writer.append_array(&match segment.get_column(id) {
                 Some(column) => column.open_scan_cursor(vector_count).take_distinct_rows(rows)?,
                 None => arrow::array::new_null_array(&column_type.to_arrow(), rows.len()),

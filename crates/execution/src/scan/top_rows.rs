@@ -28,7 +28,8 @@ use rumordb_types::{ColumnId, SqlResult};
 use super::TableScanExec;
 use super::pruning::ScanRange;
 use super::reader::{ScanProgram, SegmentReader};
-use super::work::ScanWork;
+use super::selection::FoundRows;
+use super::work::{MORSEL_VECTOR_COUNT, ScanWork};
 use crate::TaskEnvironment;
 use crate::batch::{BatchEmitter, compute_batch_size, take_rows};
 use crate::key_filter::is_integer_type;
@@ -121,6 +122,39 @@ impl TopRows {
             bounded_column: bounded_column
                 .map(|index| program.table.columns[program.projection[index]].id),
         }))
+    }
+
+    /// Returns whether the bounds of the vectors rule out so many of the `found` rows that scanning the other
+    /// vectors costs less than copying all.
+    pub(super) fn skips_most_rows(&self, found: &FoundRows) -> bool {
+        /// Copying a row costs about as much as filtering this many.
+        const FILTERED_ROWS_PER_COPIED_ROW: usize = 128;
+        let mut vectors = Vec::new();
+        for (part, rows) in &found.sources {
+            let column = self.bounded_column.and_then(|id| part.segment.get_column(id));
+            for rows in rows
+                .chunk_by(|&one, &other| one as usize / VECTOR_SIZE == other as usize / VECTOR_SIZE)
+            {
+                let index = rows[0] as usize / VECTOR_SIZE;
+                let bounds = column.and_then(|column| column.get_vector_bounds(index));
+                let last_ordinal = bounds.map_or(i128::MAX, |(min, max)| {
+                    self.compute_ordinal(Some(min.into()))
+                        .max(self.compute_ordinal(Some(max.into())))
+                });
+                vectors.push((last_ordinal, self.bound_vector(&part.segment, index), rows.len()));
+            }
+        }
+        vectors.sort_unstable();
+        let mut row_count = 0;
+        let threshold = vectors.iter().find(|(.., count)| {
+            row_count += count;
+            row_count >= 2 * self.limit
+        });
+        threshold.is_some_and(|(threshold, ..)| {
+            let read_count = vectors.iter().filter(|(_, first, _)| first <= threshold).count();
+            (read_count + MORSEL_VECTOR_COUNT) * VECTOR_SIZE
+                < found.row_count * FILTERED_ROWS_PER_COPIED_ROW
+        })
     }
 
     /// Emits at least the first rows of the morsels of `work` that `thread` claims.

@@ -18,7 +18,7 @@ use crate::TaskEnvironment;
 use crate::runtime::TimeSlice;
 
 /// The vectors that are filtered together, so that a selective scan still has batches of some size.
-const MORSEL_VECTOR_COUNT: usize = 8;
+pub(super) const MORSEL_VECTOR_COUNT: usize = 8;
 
 /// A snapshot, and the parts of it that no thread has read yet.
 #[derive(Debug)]

@@ -19,7 +19,7 @@ use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext
 use datafusion::logical_expr::utils::powerset;
 use datafusion::logical_expr::{Aggregate, Expr, GroupingSet};
 use datafusion::physical_expr::aggregate::{AggregateFunctionExpr, LoweredAggregateBuilder};
-use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::expressions::{Column, lit};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use itertools::Itertools;
@@ -42,6 +42,9 @@ const MAX_COMBINED_FRACTION: f64 = 0.7;
 const MAX_REGIONAL_FRACTION: f64 = 0.5;
 /// Relays merge the groups if all of them fit in this fraction of one task's bytes.
 const MAX_RELAYED_FRACTION: f64 = 0.25;
+/// If the threads of a fused scan have at most this many groups together, sending them costs less than
+/// the operators that would merge them in their task.
+const MAX_UNMERGED_GROUP_COUNT: f64 = 1024.0;
 
 /// The physical form of one logical aggregate, from which each of its phases is built.
 struct Aggregation {
@@ -117,7 +120,15 @@ impl Distributor<'_> {
             input = self.exchange_rows(input, routing, location, thread_count)?;
             note = "partial aggregate of raw rows, which were spread evenly because the groups are skewed";
         }
-        let mut states = aggregation.combine_rows(input)?.add_note(note);
+        let task_row_count = row_count / self.count_tasks(&input.location) as f64;
+        let has_few_groups = is_combined
+            && task_row_count * input.get_thread_count() as f64 <= MAX_UNMERGED_GROUP_COUNT
+            && self.environment.settings.combiner;
+        let states = match has_few_groups && aggregation.has_state_rows()? {
+            true => Fragment { split: None, ..input },
+            false => aggregation.combine_rows(input)?,
+        };
+        let mut states = states.add_note(note);
         states.estimate = Estimate { row_count: combined_row_count, ..output.clone() };
         self.merge_states(&aggregation, states, output)
     }
@@ -325,6 +336,31 @@ impl Aggregation {
         };
         Ok(has_variable_values(input)
             && !has_variable_values(&self.build_phase(AggregateMode::Partial, input.clone())?))
+    }
+
+    /// Returns whether each input row is already the state of a group: its keys, and then one operand for
+    /// each function, whose state is that of a single value.
+    fn has_state_rows(&self) -> Result<bool> {
+        let (keys, fields) = (self.group_by.expr(), self.input_schema.fields());
+        let is_column = |operand: &Arc<dyn PhysicalExpr>, index| {
+            operand.downcast_ref::<Column>().is_some_and(|column| column.index() == index)
+        };
+        let mut has_states =
+            self.group_by.is_single()
+                && fields.len() == keys.len() + self.functions.len()
+                && self.filters.iter().all(Option::is_none)
+                && keys.iter().zip(fields).enumerate().all(|(index, ((key, name), field))| {
+                    is_column(key, index) && name == field.name()
+                });
+        for (function, index) in self.functions.iter().zip(keys.len()..) {
+            has_states = has_states
+                && ["sum", "min", "max"].contains(&function.fun().name())
+                && !function.is_distinct()
+                && matches!(&function.expressions()[..], [operand] if is_column(operand, index))
+                && matches!(&function.state_fields()?[..],
+                    [state] if state.data_type() == fields[index].data_type());
+        }
+        Ok(has_states)
     }
 
     /// Reduces the rows of each task of `input` to one state per group.

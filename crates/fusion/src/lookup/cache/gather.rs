@@ -4,7 +4,7 @@
 //! asks 10 owners. A node that fails or is slow is replaced by the next candidate, and the first
 //! response counts, since all are for the same cut.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -21,6 +21,7 @@ use rumordb_types::{
     ColumnType, HashRange, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
     VersionVector,
 };
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::protocol::{
@@ -223,6 +224,19 @@ pub(super) fn prefers_key_reads(key_count: usize) -> bool {
     key_count <= MAX_KEY_READ_COUNT
 }
 
+/// Limits the threads that read rows for other nodes. They have the priority of the threads that apply
+/// commits, and a read that its caller has abandoned leaves this queue.
+#[derive(Default)]
+struct ReadPermits(OnceLock<Arc<Semaphore>>);
+
+impl ReadPermits {
+    async fn acquire_permit(&self, executor: &Executor) -> Option<OwnedSemaphorePermit> {
+        // A large read must not delay all others.
+        let create_semaphore = || Semaphore::new(executor.get_thread_count() + 1).into();
+        Arc::clone(self.0.get_or_init(create_semaphore)).acquire_owned().await.ok()
+    }
+}
+
 /// Answers `request` from this node's replicas of `partitions`.
 pub(super) async fn read_partitions(
     executor: &Executor,
@@ -247,7 +261,9 @@ pub(super) async fn read_partitions(
         (MAX_CHANGED_ROW_COUNT / partition_count).max(MIN_CHANGED_ROW_LIMIT_PER_PARTITION);
     let storage = Arc::clone(replication.get_storage());
     // All tasks of a query wait for this short read, so it does not queue on the query threads.
+    let permit = executor.get_node_state::<ReadPermits>().acquire_permit(executor).await;
     let read_task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
         let responses = partitions
             .iter()
             .map(|partition| read_partition(&storage, &request, partition, max_row_count));
