@@ -29,6 +29,18 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=30, help="the length of each phase")
     parser.add_argument("--rate", type=int, default=50, help="the offered queries a second")
     parser.add_argument("--rows-per-second", type=int, default=60_000)
+    parser.add_argument(
+        "--ordinary-price-percent",
+        type=int,
+        default=0,
+        help="the share of the price changes that go to ordinary items instead of popular ones",
+    )
+    parser.add_argument(
+        "--shard-count",
+        type=int,
+        default=1,
+        help="load the sales in this many parts, each of which has every week",
+    )
     return parser.parse_args()
 
 
@@ -39,6 +51,7 @@ def run_phase(arguments: argparse.Namespace, cluster_directory: Path, record_pat
         f"--cluster={cluster_directory / 'cluster.json'}",
         f"--rows-per-second={arguments.rows_per_second}",
         f"--queries-per-second={arguments.rate}",
+        f"--ordinary-price-percent={arguments.ordinary_price_percent}",
         f"--seconds={arguments.seconds}",
         f"--record={record_path}",
     ]
@@ -65,12 +78,14 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         data_directory, cluster_directory = Path(directory, "data"), Path(directory, "cluster")
         record_paths = [Path(directory, "cold"), Path(directory, "warm")]
-        command = [DRIVER, "generate", scale_option, str(data_directory)]
-        subprocess.run(command, check=True, stdout=sys.stderr)
         memory_option = f"--memory-mib={arguments.memory_mib}"
         with local_cluster.start_cluster(cluster_directory, arguments.nodes, memory_option):
-            for table in TABLE_NAMES:
-                local_cluster.load_table(data_directory, cluster_directory, table)
+            for shard_index in range(arguments.shard_count):
+                command = [DRIVER, "generate", scale_option, str(data_directory)]
+                command += [f"--shard-count={arguments.shard_count}", f"--shard-index={shard_index}"]
+                subprocess.run(command, check=True, stdout=sys.stderr)
+                for table in TABLE_NAMES:
+                    local_cluster.load_table(data_directory, cluster_directory, table)
             time.sleep(DELAY_SECONDS)
             for record_path in record_paths:
                 run_phase(arguments, cluster_directory, record_path)

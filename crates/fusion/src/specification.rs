@@ -34,6 +34,8 @@ pub(crate) struct ScanSpecification {
     pub partial_aggregates: PartialAggregates,
     /// Whether this is a view whose partial aggregates the task only updates. It has no output then.
     pub is_maintenance: bool,
+    /// Whether this is a view whose queries select segments, so that each needs a partial aggregate of its own.
+    pub is_per_segment: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -141,6 +143,7 @@ impl ScanSpecification {
             value_range: None,
             partial_aggregates: PartialAggregates::Off,
             is_maintenance: false,
+            is_per_segment: false,
         }
     }
 

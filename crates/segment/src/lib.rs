@@ -44,7 +44,9 @@ mod statistics;
 mod vector_pages;
 mod writer;
 
-pub use bit_packing::{PackedValues, compute_bit_width, compute_packed_length, pack_values};
+pub use bit_packing::{
+    PackedValues, compute_bit_width, compute_packed_length, pack_frame, pack_values, unpack_frame,
+};
 pub use cache::{Cacheable, PageCache};
 pub use column::Column;
 pub use column_index::IndexReason;

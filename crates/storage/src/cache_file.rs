@@ -77,7 +77,8 @@ impl CacheFile {
 
     /// Stores `bytes`, without synchronizing the file.
     pub fn write_bytes(self: &Arc<Self>, bytes: &[u8]) -> SqlResult<CachedBytes> {
-        let mut cached = CachedBytes { file: Arc::clone(self), chunks: Vec::new() };
+        let chunks = Vec::with_capacity(bytes.len().div_ceil(CHUNK_LENGTH));
+        let mut cached = CachedBytes { file: Arc::clone(self), chunks };
         let mut buffer = Vec::new();
         for plaintext in bytes.chunks(CHUNK_LENGTH) {
             let (index, write_number) = self.allocation.lock().allocate_chunk();

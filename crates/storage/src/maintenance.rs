@@ -481,7 +481,7 @@ impl Storage {
         self.state.store(Arc::new(state));
     }
 
-    fn build_merge_policy(&self) -> MergePolicy {
+    pub(crate) fn build_merge_policy(&self) -> MergePolicy {
         MergePolicy { full_size: self.options.segment_row_count as u64 }
     }
 }

@@ -85,6 +85,11 @@ impl MergePolicy {
         })
     }
 
+    /// Returns the size from which a segment is merged with no other.
+    pub fn compute_final_size(self) -> u64 {
+        self.full_size * 3 / 4
+    }
+
     /// Returns whether `segment` is large enough to be merged with no other.
     pub fn is_final(self, segment: &StoredSegment) -> bool {
         !segment.is_in_log() && self.find_tier(segment).is_none()
@@ -149,7 +154,7 @@ impl MergePolicy {
     /// Returns None for a block in the log, and for a segment that is full enough.
     fn find_tier(self, segment: &StoredSegment) -> Option<usize> {
         let size = measure_size(segment);
-        (!segment.is_in_log() && size < self.full_size * 3 / 4)
+        (!segment.is_in_log() && size < self.compute_final_size())
             .then(|| TIER_DIVISORS.partition_point(|divisor| size >= self.full_size / divisor))
     }
 

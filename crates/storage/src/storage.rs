@@ -178,6 +178,11 @@ impl Storage {
         self.options.thread_count
     }
 
+    /// Returns the row count from which compaction merges a segment with no other.
+    pub fn get_final_row_count(&self) -> usize {
+        self.build_merge_policy().compute_final_size() as usize
+    }
+
     /// Applies deltas of both forms as [`Self::apply_deltas`] does. The outcomes of `row_deltas`
     /// come first.
     pub fn apply_mixed_deltas(

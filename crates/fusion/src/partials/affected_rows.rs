@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use arrow::buffer::ScalarBuffer;
 use itertools::Itertools;
-use rumordb_execution::TaskEnvironment;
+use roaring::RoaringBitmap;
+use rumordb_execution::{TaskEnvironment, TimeSlice};
 use rumordb_kernels::{GroupTable, IntegerVector};
 use rumordb_segment::{Column, IndexReason, VECTOR_SIZE};
 use rumordb_storage::SnapshotPart;
@@ -12,20 +13,26 @@ use rumordb_types::SqlResult;
 use rumordb_types::hash::{hash_integer, invert_integer_hash};
 
 use super::aggregation::ViewProgram;
+use super::partial::{MatchedPartial, count_rows};
 use super::slopes::Shifts;
-use super::view::{Partial, View};
+use super::view::View;
 use crate::resources::reserve_memory;
 
 /// Correcting a row costs about as much as building the groups of this many.
 const BUILT_ROWS_PER_AFFECTED_ROW: usize = 16;
-/// This many rows of a segment are corrected, however small it is.
+/// This many rows of a partial aggregate are corrected, however small it is, and at most the second number.
 const MIN_AFFECTED_ROW_LIMIT: usize = 1024;
-/// Without the lock of the view, a task corrects at most this many rows of a segment.
+const MAX_AFFECTED_ROW_LIMIT: usize = 1 << 18;
+/// Without the lock of the view, a task corrects at most this many rows of a partial aggregate.
 const MAX_UNLOCKED_AFFECTED_ROW_COUNT: usize = 4096;
 /// It also searches no larger column that lacks an index.
 const MAX_UNLOCKED_SEARCHED_ROW_COUNT: usize = 1 << 18;
 /// The temporary memory of building an index.
 const INDEX_BYTES_PER_ROW: usize = 12;
+
+/// Finding a key in a stored dictionary costs as much as searching this many rows, and so does
+/// correcting a row, which is read from several columns.
+const SEARCHED_ROWS_PER_READ: usize = 2048;
 
 /// The affected rows of one segment.
 #[derive(Default)]
@@ -48,43 +55,77 @@ pub(super) struct RowFinder<'a> {
     pub is_locked: bool,
     /// For each dimension, the keys of all rows found so far.
     pub distinct_keys: Vec<GroupTable>,
+    /// The cost so far of the shifts of uncovered keys, in searched rows.
+    pub search_cost: usize,
 }
 
 /// What a search has found: ascending rows, with the key of each.
 type FoundRows = Vec<(u32, i64)>;
 
 impl RowFinder<'_> {
-    /// Returns the rows in which `partial` and `part` differ by more than the shift of a covered key,
-    /// or `None` if that would cost too much.
-    pub fn find_affected_rows(
+    /// Returns, for each member of `matched`, the rows that differ by more than the shift of a covered
+    /// key. Returns `None` if that would cost too much.
+    pub async fn find_affected_rows(
         &mut self,
-        part: &SnapshotPart,
-        partial: &Partial,
-    ) -> SqlResult<Option<RowList>> {
-        let mut max_row_count =
-            MIN_AFFECTED_ROW_LIMIT.max(part.segment.get_row_count() / BUILT_ROWS_PER_AFFECTED_ROW);
+        MatchedPartial { partial, parts }: &MatchedPartial,
+        time_slice: &mut TimeSlice,
+    ) -> SqlResult<Option<Vec<RowList>>> {
+        let mut max_row_count = (count_rows(parts) / BUILT_ROWS_PER_AFFECTED_ROW)
+            .clamp(MIN_AFFECTED_ROW_LIMIT, MAX_AFFECTED_ROW_LIMIT);
         if !self.is_locked {
             max_row_count = max_row_count.min(MAX_UNLOCKED_AFFECTED_ROW_COUNT);
         }
-        let different_rows = match (&partial.excluded_rows, &part.excluded_rows) {
-            (Some(old), Some(new)) if !Arc::ptr_eq(old, new) => Arc::new(&**old ^ &**new),
-            (Some(rows), None) | (None, Some(rows)) => Arc::clone(rows),
-            _ => Arc::default(),
+        let shifted_keys = self.shifts.iter().map(|&(hash, _)| hash);
+        let uncovered_keys = shifted_keys.filter(|&hash| !partial.covers_key(hash)).collect_vec();
+        let (mut hashes, mut lists) = (self.changed_keys.to_vec(), Vec::new());
+        if let Some(output) = self.compiled.affine_output {
+            hashes[output.dimension].extend(&uncovered_keys);
+            hashes[output.dimension].sort_unstable();
+        }
+        for (part, old_excluded_rows) in parts.iter().zip(&partial.excluded_rows) {
+            let list = self.search_segment(part, old_excluded_rows, &hashes, max_row_count)?;
+            let row_count = list.as_ref().map_or(max_row_count, |list| list.rows.len());
+            if !uncovered_keys.is_empty() && (list.is_some() || self.is_locked) {
+                self.search_cost += SEARCHED_ROWS_PER_READ * (uncovered_keys.len() + row_count)
+                    + usize::from(row_count > 0) * part.segment.get_row_count();
+            }
+            let Some(list) = list else { return Ok(None) };
+            max_row_count = max_row_count.saturating_sub(row_count);
+            lists.push(list);
+            if self.is_locked {
+                self.view.record_progress();
+            }
+            time_slice.yield_if_expired().await;
+        }
+        Ok(Some(lists))
+    }
+
+    /// Returns the rows of `part` with one of the `hashes` of a dimension, and those that only one of
+    /// `part` and `old_excluded_rows` excludes.
+    fn search_segment(
+        &mut self,
+        part: &SnapshotPart,
+        old_excluded_rows: &Option<Arc<RoaringBitmap>>,
+        hashes: &[Vec<u64>],
+        max_row_count: usize,
+    ) -> SqlResult<Option<RowList>> {
+        let different_rows = match (old_excluded_rows, &part.excluded_rows) {
+            (Some(old), Some(new)) if !Arc::ptr_eq(old, new) => Some(Arc::new(&**old ^ &**new)),
+            (Some(rows), None) | (None, Some(rows)) => Some(Arc::clone(rows)),
+            _ => None,
         };
-        if different_rows.len() > max_row_count as u64 {
+        if different_rows.as_ref().is_some_and(|rows| rows.len() > max_row_count as u64) {
             return Ok(None);
+        }
+        let mut rows = different_rows.iter().flat_map(|rows| rows.iter()).collect_vec();
+        if rows.is_empty() && hashes.iter().all(Vec::is_empty) {
+            return Ok(Some(RowList::default()));
         }
         let columns = self.compiled.dimensions.iter();
         let columns = columns.map(|one| part.segment.get_column(one.key_column)).collect_vec();
-        let (mut rows, mut found_rows) = (different_rows.iter().collect_vec(), Vec::new());
-        for (index, changed_keys) in self.changed_keys.iter().enumerate() {
-            let is_affine = self.compiled.affine_output.is_some_and(|one| one.dimension == index);
-            let shifts = if is_affine { &self.shifts[..] } else { &[] };
-            let uncovered_keys = shifts.iter().map(|&(hash, _)| hash).filter(|&hash| {
-                partial.slopes.as_ref().is_none_or(|slopes| slopes.lacks_key(hash))
-            });
-            let hashes = changed_keys.iter().copied().merge(uncovered_keys).collect_vec();
-            let Some(found) = self.search_keys(index, columns[index], &hashes, max_row_count)?
+        let mut found_rows = Vec::new();
+        for (index, hashes) in hashes.iter().enumerate() {
+            let Some(found) = self.search_keys(index, columns[index], hashes, max_row_count)?
             else {
                 return Ok(None);
             };
@@ -137,7 +178,7 @@ impl RowFinder<'_> {
             return Ok(codes.transpose()?.filter(Vec::is_empty).map(|_| Vec::new()));
         } else if column.get_row_count() > MAX_UNLOCKED_SEARCHED_ROW_COUNT
             && self.view.record_search(dimension, &self.environment.get_read_plan().cut)
-            && column.needs_index(IndexReason::Declared)
+            && column.needs_index(IndexReason::RepeatedSearches)
             && let Ok(_reservation) =
                 reserve_memory(pool, "index", INDEX_BYTES_PER_ROW * column.get_row_count())
         {

@@ -49,15 +49,6 @@ impl AffineOutput {
         })
     }
 
-    /// Returns whether `key` reads only outputs of the same dimension of `view`.
-    pub fn determines_key(self, view: &ScanSpecification, key: &Expr) -> bool {
-        let lookup = view.list_lookups().nth(self.dimension);
-        let outputs = 0..lookup.map_or(0, |lookup| lookup.dimension.outputs.len());
-        let columns =
-            outputs.map(|output| build_lookup_column(self.dimension, output)).collect_vec();
-        key.column_refs().into_iter().all(|column| columns.contains(column))
-    }
-
     /// Returns `argument` for the unscaled values 0 and 1 of this output, unless it is constant.
     /// Their difference is its slope.
     pub fn substitute_values(

@@ -16,8 +16,8 @@ use itertools::{Itertools, izip};
 use rumordb_execution::build_batch;
 use rumordb_kernels::{
     AggregateFunction, ArithmeticOperator, Bounds, GroupKey, Groups, IntegerVector,
-    PartialAggregator, apply_arithmetic, count_groups, count_set_bits, filter_values,
-    get_type_bounds, map_values, merge_sparse_groups, pack_bits, take_bits,
+    PartialAggregator, apply_arithmetic, count_groups, count_set_bits, get_type_bounds,
+    merge_sparse_groups, take_bits,
 };
 use rumordb_sql::convert_error;
 use rumordb_types::{SqlError, SqlResult};
@@ -26,13 +26,11 @@ use super::affine_output::AffineOutput;
 use super::definition::{Definition, Predicate};
 use super::dimensions::DimensionProgram;
 use super::linear_sum::LinearFunction;
-use super::slopes::UNCOVERED;
 use crate::scan::{IntegerExpression, Program, VectorReader};
 use crate::sink::{BATCH_ROW_COUNT, find_or_append};
 use crate::specification::{Expression, Reduction, ScanSpecification};
 
 const MAX_SLOT_COUNT: u32 = 1 << 19;
-const KEY_INDEX_GRANULARITY: u32 = 512;
 
 pub(super) struct ViewProgram {
     pub program: Arc<Program>,
@@ -48,27 +46,18 @@ pub(super) struct ViewProgram {
     pub affine_results: Vec<usize>,
     /// For each of those, its argument at the values 0 and then 1 of that output.
     slope_arguments: Vec<IntegerExpression>,
-    /// The ascending indices of the keys that only the dimension of `affine_output` determines, such as
-    /// a category. One scan has one value of them for each key index, so its slopes take their maximum
-    /// instead of grouping by them. That keeps the keys dense.
-    dependent_keys: Vec<usize>,
 }
 
-/// Reduces rows of one segment to the groups of a view, and to their slope groups.
+/// Reduces rows of one segment to the groups of a view.
 pub(super) struct GroupCollector<'a> {
     program: &'a ViewProgram,
     aggregator: PartialAggregator,
-    slope_aggregator: PartialAggregator,
-    collected: CollectedGroups,
+    /// Some can be equal.
+    finished_groups: Vec<Groups>,
 }
 
-/// The groups of some rows. Some can be equal.
-#[derive(Default)]
-pub(super) struct CollectedGroups {
-    pub groups: Vec<Groups>,
-    /// Their last key is the index of a covered key, and their results are the slopes of the affine results.
-    pub slope_groups: Vec<Groups>,
-}
+/// Receives the indices of some rows, the keys of their groups, and the slopes of each affine result.
+pub(super) type SlopeVisitor<'a> = &'a mut dyn FnMut(&[u32], &[GroupKey], &[IntegerVector]);
 
 impl ViewProgram {
     pub fn compile_view(view: &ScanSpecification, pool: &Arc<dyn MemoryPool>) -> SqlResult<Self> {
@@ -100,10 +89,6 @@ impl ViewProgram {
                 slope_arguments.extend(pair);
             }
         }
-        let is_dependent = |key: &Expression| {
-            affine_output.is_some_and(|output| output.determines_key(view, &key.0))
-        };
-        let dependent_keys = view.outputs.iter().positions(is_dependent).collect();
         let (program, (keys, distinct_arguments, slope_arguments)) =
             Program::compile_program(view, pool, |compiler| {
                 Ok((
@@ -125,7 +110,6 @@ impl ViewProgram {
             outputs,
             affine_results,
             slope_arguments,
-            dependent_keys,
         })
     }
 
@@ -135,26 +119,20 @@ impl ViewProgram {
         functions.all(|function| function == AggregateFunction::Sum)
     }
 
+    pub fn count_keys(&self) -> usize {
+        self.keys.len()
+    }
+
     pub fn count_results(&self) -> usize {
         self.results.len()
     }
 
     /// Returns an empty collector for up to `row_count` rows.
     pub fn create_collector(&self, row_count: usize) -> GroupCollector<'_> {
-        let create_aggregator = |key_count, functions| {
-            let mut aggregator = PartialAggregator::new(key_count, functions, MAX_SLOT_COUNT);
-            aggregator.announce_rows(row_count);
-            aggregator
-        };
-        let mut slope_functions = self.list_slope_functions();
-        slope_functions.extend(self.dependent_keys.iter().map(|_| AggregateFunction::Max));
-        let slope_key_count = self.keys.len() - self.dependent_keys.len() + 1;
-        GroupCollector {
-            program: self,
-            aggregator: create_aggregator(self.keys.len(), self.list_functions()),
-            slope_aggregator: create_aggregator(slope_key_count, slope_functions),
-            collected: CollectedGroups::default(),
-        }
+        let mut aggregator =
+            PartialAggregator::new(self.keys.len(), self.list_functions(), MAX_SLOT_COUNT);
+        aggregator.announce_rows(row_count);
+        GroupCollector { program: self, aggregator, finished_groups: Vec::new() }
     }
 
     /// Returns the sum of `batches`, in which each group occurs once.
@@ -162,9 +140,11 @@ impl ViewProgram {
         Ok(merge_sparse_groups(&self.list_functions(), batches)?.map(compact_groups))
     }
 
-    /// Does the same for slope groups.
+    /// Does the same for slope groups, whose last key is the hash of a covered key, and whose results
+    /// are the slopes of the affine results.
     pub fn merge_slope_groups(&self, batches: Vec<Groups>) -> SqlResult<Option<Groups>> {
-        Ok(merge_sparse_groups(&self.list_slope_functions(), batches)?.map(compact_groups))
+        let functions = vec![AggregateFunction::Sum; self.affine_results.len()];
+        Ok(merge_sparse_groups(&functions, batches)?.map(compact_groups))
     }
 
     /// Returns the output of the scan of `definition` for the groups of `batches`, with the columns of
@@ -226,104 +206,56 @@ impl ViewProgram {
     fn list_functions(&self) -> Vec<AggregateFunction> {
         self.results.iter().map(|(function, _)| *function).collect()
     }
-
-    fn list_slope_functions(&self) -> Vec<AggregateFunction> {
-        vec![AggregateFunction::Sum; self.affine_results.len()]
-    }
 }
 
 impl GroupCollector<'_> {
-    /// Adds the selected rows of `reader`. `list_key_indices` returns the key index of each row, if
-    /// the segment has slopes.
+    /// Adds the selected rows of `reader`, and passes their slopes to `visit_slopes`.
     pub fn add_rows(
         &mut self,
         reader: &mut VectorReader,
-        list_key_indices: impl Fn(&VectorReader) -> Option<Vec<u16>>,
+        mut visit_slopes: Option<SlopeVisitor>,
     ) -> SqlResult<()> {
         let ViewProgram { keys, distinct_arguments, results, slope_arguments, .. } = self.program;
         reader.visit_slices(&mut |reader| {
             let keys: Vec<_> = keys.iter().map(|key| key.evaluate_key(reader)).try_collect()?;
             let values = IntegerExpression::evaluate_all(distinct_arguments, reader)?;
-            if let Some(key_indices) = list_key_indices(reader) {
+            if let Some(visit_slopes) = &mut visit_slopes {
                 let pairs = IntegerExpression::evaluate_all(slope_arguments, reader)?;
-                self.add_slopes(&keys, &key_indices, &pairs)?;
+                let slopes: Vec<_> = pairs.iter().tuples().map(compute_slopes).try_collect()?;
+                visit_slopes(&reader.list_rows(), &keys, &slopes);
             }
             let arguments = results.iter().map(|&(_, index)| values[index].clone()).collect_vec();
             self.aggregator.add_rows(reader.get_row_count(), &keys, &arguments)
         })?;
-        self.take_finished_groups();
+        self.finished_groups.extend(self.aggregator.take_finished_groups());
         Ok(())
     }
 
     /// Returns the number of groups that no further row updates. Some can be equal.
     pub fn count_finished_groups(&self) -> usize {
-        count_groups(&self.collected.groups)
+        count_groups(&self.finished_groups)
     }
 
     pub fn get_byte_count(&self) -> usize {
-        let batches = self.collected.groups.iter().chain(&self.collected.slope_groups);
         self.aggregator.get_byte_count()
-            + self.slope_aggregator.get_byte_count()
-            + batches.map(Groups::get_byte_count).sum::<usize>()
+            + self.finished_groups.iter().map(Groups::get_byte_count).sum::<usize>()
     }
 
-    /// Frees the slope groups of the rows so far.
-    pub fn discard_slopes(&mut self) {
-        self.slope_aggregator = self.program.create_collector(0).slope_aggregator;
-        self.collected.slope_groups.clear();
-    }
-
-    /// Returns the groups of all rows. No key is a code of a segment's dictionary.
-    pub fn finish_groups(mut self) -> SqlResult<CollectedGroups> {
+    /// Returns the groups of all rows, of which some can be equal. No key is a code of a segment's dictionary.
+    pub fn finish_groups(mut self) -> SqlResult<Vec<Groups>> {
         self.aggregator.finish_groups()?;
-        self.slope_aggregator.finish_groups()?;
-        self.take_finished_groups();
-        let CollectedGroups { groups, slope_groups } = &mut self.collected;
-        for groups in slope_groups.iter_mut() {
-            let values = groups.results.split_off(self.program.affine_results.len());
-            for (&index, values) in self.program.dependent_keys.iter().zip(values) {
-                groups.keys.insert(index, values.into());
-            }
-        }
-        for key in groups.iter_mut().chain(slope_groups).flat_map(|groups| &mut groups.keys) {
+        self.finished_groups.extend(self.aggregator.take_finished_groups());
+        for key in self.finished_groups.iter_mut().flat_map(|groups| &mut groups.keys) {
             *key = key.decode_values().into();
         }
-        Ok(self.collected)
+        Ok(self.finished_groups)
     }
+}
 
-    /// Adds the slopes of the rows whose keys are covered. `pairs` are the values of `slope_arguments`.
-    fn add_slopes(
-        &mut self,
-        keys: &[GroupKey],
-        key_indices: &[u16],
-        pairs: &[IntegerVector],
-    ) -> SqlResult<()> {
-        let mask = pack_bits(key_indices, |key_index| key_index != UNCOVERED);
-        let key_indices = map_values(&filter_values(key_indices, &mask), u32::from);
-        let Some(&max_key_index) = key_indices.iter().max() else { return Ok(()) };
-        // The range of the key is the same in most batches, so that they share a dense window.
-        let max_key_index = max_key_index.next_multiple_of(KEY_INDEX_GRANULARITY);
-        let row_count = key_indices.len();
-        let keys = keys.iter().map(|key| key.replace_values(key.values.filter_values(&mask)));
-        let (dependent_keys, keys): (Vec<_>, Vec<_>) =
-            keys.enumerate().partition(|(index, _)| self.program.dependent_keys.contains(index));
-        let index_key = IntegerVector::from_offsets(key_indices, 0, 1, max_key_index).into();
-        let compute_slopes = |(at_zero, at_one): (_, _)| {
-            let limits = Bounds::new(-i128::MAX, i128::MAX);
-            apply_arithmetic(ArithmeticOperator::Subtract, at_one, at_zero, limits)
-                .map(|slopes| slopes.filter_values(&mask))
-                .ok_or_else(|| SqlError::internal("an affine argument cannot overflow"))
-        };
-        let mut arguments: Vec<_> = pairs.iter().tuples().map(compute_slopes).try_collect()?;
-        arguments.extend(dependent_keys.iter().map(|(_, key)| key.decode_values()));
-        let keys = keys.into_iter().map(|(_, key)| key).chain([index_key]).collect_vec();
-        self.slope_aggregator.add_rows(row_count, &keys, &arguments)
-    }
-
-    fn take_finished_groups(&mut self) {
-        self.collected.groups.extend(self.aggregator.take_finished_groups());
-        self.collected.slope_groups.extend(self.slope_aggregator.take_finished_groups());
-    }
+fn compute_slopes((at_zero, at_one): (&IntegerVector, &IntegerVector)) -> SqlResult<IntegerVector> {
+    let limits = Bounds::new(-i128::MAX, i128::MAX);
+    apply_arithmetic(ArithmeticOperator::Subtract, at_one, at_zero, limits)
+        .ok_or_else(|| SqlError::internal("an affine argument cannot overflow"))
 }
 
 fn compact_groups(groups: Groups) -> Groups {

@@ -1,23 +1,29 @@
 //! Computes the partial aggregates of segments, by a scan at the cut of a task.
+//!
+//! Final segments with similar groups share one partial aggregate, so that neither a query nor a changed
+//! price costs something for each segment.
 
 use std::sync::Arc;
 
-use futures::stream::{self, StreamExt};
-use itertools::{Itertools, izip};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
-use rumordb_kernels::Groups;
+use rumordb_kernels::{Groups, IntegerVector};
 use rumordb_sql::convert_error;
-use rumordb_storage::SnapshotPart;
+use rumordb_storage::{CacheFile, SnapshotPart};
 use rumordb_types::{SqlResult, SqlState};
 use tokio::sync::OwnedMutexGuard;
 
 use super::PartialAggregates;
-use super::aggregation::{CollectedGroups, ViewProgram};
+use super::aggregation::{SlopeVisitor, ViewProgram};
 use super::cache::ViewCache;
-use super::slopes::{COUNTING_BYTES_PER_ROW, FrequentKeys, Slopes};
-use super::view::{Label, Partial, Purpose, View};
+use super::partial::{Label, MatchedPartial, Members, Partial, count_rows, list_excluded_rows};
+use super::slope_collector::{SLOPE_BYTES_PER_ROW, SegmentSlopes, SlopeCollector};
+use super::slope_table::PageStorage;
+use super::slopes::merge_slopes;
+use super::view::{Purpose, View};
 use crate::lookup::{CacheReader, LookupClient};
-use crate::resources::{reserve_memory, spawn_task};
+use crate::resources::{get_memory_limit, reserve_memory, spawn_task};
 use crate::scan::{Batches, SegmentScan, VectorReader, split_into_segment_groups};
 use crate::task::prepare_segment_group;
 
@@ -26,8 +32,21 @@ const MIN_ROWS_PER_GROUP: usize = 16;
 const MAX_GROUP_COUNT: usize = 1 << 17;
 /// A build stops once its unmerged groups are this many times the limit.
 const MAX_UNMERGED_FACTOR: usize = 4;
+/// When a segment expires or is rewritten, the other members of its partial aggregate are built again.
+pub(super) const MAX_MEMBER_COUNT: usize = 16;
+/// Once this many final segments have been built with fewer others, they are built together.
+pub(super) const MIN_MERGED_COUNT: usize = MAX_MEMBER_COUNT / 2;
+/// A query that selects few of a partial aggregate's segments still tests all its groups. So segments are
+/// merged while they have at most this many groups, or a quarter more than the one with the most.
+const MAX_DISJOINT_GROUP_COUNT: usize = 4096;
+/// A key is frequent if it has at least one in this many rows of the segment.
+const MAX_ROWS_PER_FREQUENT_ROW: usize = 1 << 17;
+/// The row count of a frequent key under [`PartialAggregates::Always`], so that small tables have others too.
+const FORCED_FREQUENT_ROW_COUNT: u32 = 2;
 /// A small segment has more keys for each row, so it may fill at least this share of the capacity for slopes.
 const MIN_SLOPE_SHARE: f64 = 1.0 / 64.0;
+/// The segments that are built at once take at most this share of the memory limit, as a divisor.
+const MEMORY_LIMIT_DIVISOR: usize = 3;
 
 /// The errors that say nothing about the segment.
 const TRANSIENT_STATES: [SqlState; 3] =
@@ -43,13 +62,32 @@ pub(super) struct Build {
     pub environment: Arc<TaskEnvironment>,
 }
 
+/// What all segments of a build share.
+struct Builder {
+    build: Build,
+    compiled: Arc<ViewProgram>,
+    cache: Arc<ViewCache>,
+    label: Arc<Label>,
+    /// The bytes of memory for the slopes of all rows of the view.
+    slope_capacity: usize,
+    slope_file: Option<Arc<CacheFile>>,
+    covers_all_keys: bool,
+}
+
+/// The groups of consecutive segments, and the slopes of each.
+struct BuiltSegments {
+    parts: Vec<SnapshotPart>,
+    groups: Option<Groups>,
+    /// The group count of the member with the most.
+    max_group_count: usize,
+    /// Empty if they have none.
+    slopes: Vec<SegmentSlopes>,
+}
+
 /// Builds and stores partial aggregates, and returns them. `lock` is that of the view.
 ///
 /// Other tasks wait for the result, so the build continues if its own task is cancelled.
-pub(super) async fn run_build(
-    build: Build,
-    lock: OwnedMutexGuard<()>,
-) -> Vec<(SnapshotPart, Partial)> {
+pub(super) async fn run_build(build: Build, lock: OwnedMutexGuard<()>) -> Vec<MatchedPartial> {
     let (view, purpose, environment) =
         (Arc::clone(&build.view), build.purpose, Arc::clone(&build.environment));
     let (executor, query) = (Arc::clone(environment.get_executor()), environment.get_query_id());
@@ -68,133 +106,245 @@ pub(super) async fn run_build(
     partials
 }
 
-async fn build_partials(
-    Build { view, parts, total_row_count, purpose, environment }: Build,
-) -> SqlResult<Vec<(SnapshotPart, Partial)>> {
-    let (view, environment, mut partials) = (&*view, &environment, Vec::new());
-    let (compiled, specification) = (view.load_program()?, &view.specification);
-    let (program, executor) = (&compiled.program, environment.get_executor());
+/// Returns whether the segment of `part` can share its partial aggregate of `view` with others.
+pub(super) fn is_mergeable(
+    part: &SnapshotPart,
+    view: &View,
+    environment: &TaskEnvironment,
+) -> bool {
+    let storage = environment.get_executor().get_replication().get_storage();
+    part.segment.get_row_count() >= storage.get_final_row_count()
+        && !view.specification.is_per_segment
+        // A removed row discards a `min` or a `max`.
+        && view.load_program().is_ok_and(|compiled| compiled.is_invertible())
+}
+
+async fn build_partials(mut build: Build) -> SqlResult<Vec<MatchedPartial>> {
+    let (view, environment) = (Arc::clone(&build.view), Arc::clone(&build.environment));
+    let (final_parts, other_parts): (Vec<_>, Vec<_>) = (std::mem::take(&mut build.parts)
+        .into_iter())
+    .partition(|part| is_mergeable(part, &view, &environment));
+    let builder = Arc::new(Builder::new(build)?);
+    let (specification, program) = (&view.specification, &builder.compiled.program);
     let build_client =
-        |(index, lookup)| LookupClient::new(lookup, index, program, environment).map(Arc::new);
+        |(index, lookup)| LookupClient::new(lookup, index, program, &environment).map(Arc::new);
     let clients: Vec<_> =
         specification.list_lookups().enumerate().map(build_client).try_collect()?;
-    let blocks = Arc::new(CacheReader::new(specification, program, None, environment)?);
-    let (cache, cut) = (executor.get_node_state::<ViewCache>(), &environment.get_read_plan().cut);
-    let label =
-        Arc::new(Label { cut: cut.clone(), known_rows: vec![Arc::default(); clients.len()] });
-    let is_forced = specification.partial_aggregates == PartialAggregates::Always;
-    let slope_capacity = cache.compute_slope_capacity(view);
-    for mut segment_group in split_into_segment_groups(parts, environment.get_memory_pool()) {
-        segment_group
-            .retain(|part| view.accepts_segment(&part.segment) && cache.has_room(view, purpose));
+    let blocks = Arc::new(CacheReader::new(specification, program, None, &environment)?);
+    let max_row_count = final_parts.iter().chain(&other_parts).map(|part| count_rows([part])).max();
+    let segment_size = SLOPE_BYTES_PER_ROW * max_row_count.unwrap_or(0).max(1);
+    let concurrency =
+        (get_memory_limit(environment.get_memory_pool()) / MEMORY_LIMIT_DIVISOR / segment_size)
+            .clamp(1, environment.get_executor().get_thread_count());
+    let is_unmerged = final_parts.len() < MIN_MERGED_COUNT;
+    // Equal shares leave no short remainder.
+    let member_count =
+        final_parts.len().div_ceil(final_parts.len().div_ceil(MAX_MEMBER_COUNT).max(1));
+    let (mut merges, mut open) = (Vec::new(), None::<BuiltSegments>);
+    let all_parts = final_parts.into_iter().chain(other_parts).collect();
+    for mut segment_group in split_into_segment_groups(all_parts, environment.get_memory_pool()) {
+        segment_group.retain(|part| builder.accepts_segment(&part.segment));
         let scans = SegmentScan::list_scans(program, segment_group);
         let scans =
             prepare_segment_group(blocks.clone(), clients.clone(), None, scans, false).await?;
-        let start_build = |scan: Arc<SegmentScan>| {
-            let is_accepted = view.accepts_segment(&scan.segment) && cache.has_room(view, purpose);
-            let (compiled, environment) = (Arc::clone(&compiled), Arc::clone(environment));
-            let (segment, excluded_rows) = (scan.segment.clone(), scan.excluded_rows.clone());
-            let max_group_count = match is_forced {
-                true => MAX_GROUP_COUNT,
-                false => MAX_GROUP_COUNT.min(segment.get_row_count() / MIN_ROWS_PER_GROUP),
-            };
-            let row_share = segment.get_row_count() as f64 / total_row_count as f64;
-            let max_slope_size = (slope_capacity as f64 * row_share.max(MIN_SLOPE_SHARE)) as usize;
-            let limits = Limits { max_group_count, max_slope_size };
-            let build = is_accepted.then(|| {
-                spawn_task(async move {
-                    aggregate_segment(&compiled, &scan, limits, &environment).await
-                })
-            });
-            async move { Some((SnapshotPart { segment, excluded_rows }, build?.await)) }
-        };
-        let builds = stream::iter(scans).map(start_build);
-        let mut builds = builds.buffer_unordered(executor.get_thread_count()).boxed();
-        while let Some(outcome) = builds.next().await {
+        let start_scan = |scan| spawn_task(Arc::clone(&builder).build_segment(scan));
+        let mut results = stream::iter(scans).map(start_scan).buffered(concurrency).boxed();
+        while let Some(result) = results.try_next().await? {
             view.record_progress();
-            match outcome {
-                None => {}
-                Some((part, Ok(Outcome::Groups(groups, slopes)))) => {
-                    let partial = Partial {
-                        segment: Arc::downgrade(&part.segment),
-                        excluded_rows: part.excluded_rows.clone(),
-                        label: Arc::clone(&label),
-                        base: groups.map(Arc::new),
-                        corrections: None,
-                        slopes,
-                        slope_corrections: None,
-                    };
-                    view.store_partials([(part.segment.get_id(), partial.clone())]);
-                    partials.push((part, partial));
-                }
-                Some((_, Err(error))) if TRANSIENT_STATES.contains(&error.state) => {
-                    return Err(error);
-                }
-                // An expression can fail on a row that only a lifted filter removes.
-                Some((part, Ok(Outcome::TooManyGroups) | Err(_))) => {
-                    view.reject_segment(&part.segment)
+            let Some(mut built) = result else { continue };
+            let is_mergeable = is_mergeable(&built.parts[0], &view, &environment);
+            if let Some(mut previous) = open.take() {
+                if is_mergeable && previous.append_segment(&mut built, &builder.compiled)? {
+                    built = previous;
+                } else {
+                    merges.push(spawn_task(builder.clone().store_partial(previous, is_unmerged)));
                 }
             }
+            if is_mergeable && built.parts.len() < member_count {
+                open = Some(built);
+            } else {
+                let is_unmerged = is_unmerged && is_mergeable;
+                merges.push(spawn_task(builder.clone().store_partial(built, is_unmerged)));
+            }
         }
-        cache.evict_views();
+        builder.cache.evict_views();
     }
-    Ok(partials)
+    merges.extend(open.map(|built| spawn_task(builder.clone().store_partial(built, is_unmerged))));
+    futures::future::try_join_all(merges).await
 }
 
-struct Limits {
-    max_group_count: usize,
-    /// In bytes.
-    max_slope_size: usize,
+impl Builder {
+    fn new(build: Build) -> SqlResult<Self> {
+        let (view, executor) = (&build.view, build.environment.get_executor());
+        let (compiled, cache) = (view.load_program()?, executor.get_node_state::<ViewCache>());
+        let cut = build.environment.get_read_plan().cut.clone();
+        let known_rows = vec![Arc::default(); compiled.dimensions.len()];
+        let storage = executor.get_replication().get_storage();
+        let slope_file = (compiled.affine_output)
+            .and_then(|_| view.open_slope_file(storage, build.total_row_count));
+        Ok(Self {
+            label: Arc::new(Label { cut, known_rows }),
+            slope_capacity: cache.compute_slope_capacity(view),
+            covers_all_keys: view.needs_all_slopes() && slope_file.is_some(),
+            slope_file,
+            compiled,
+            cache,
+            build,
+        })
+    }
+
+    fn accepts_segment(&self, segment: &rumordb_segment::Segment) -> bool {
+        let Build { view, purpose, .. } = &self.build;
+        view.accepts_segment(segment) && self.cache.has_room(view, *purpose)
+    }
+
+    fn is_forced(&self) -> bool {
+        self.build.view.specification.partial_aggregates == PartialAggregates::Always
+    }
+
+    /// Returns the storage for the slopes of `row_count` rows. Most keys rarely change, so the slopes of
+    /// all keys get no memory unless they are few.
+    fn choose_storage(&self, row_count: usize) -> PageStorage {
+        let row_share = row_count as f64 / self.build.total_row_count as f64;
+        let is_large = row_count > MAX_ROWS_PER_FREQUENT_ROW || self.is_forced();
+        let max_memory_size = match self.covers_all_keys && is_large {
+            true => 0,
+            false => (self.slope_capacity as f64 * row_share.max(MIN_SLOPE_SHARE)) as usize,
+        };
+        PageStorage { max_memory_size, file: self.slope_file.clone() }
+    }
+
+    /// Returns `None` if the view does not keep the groups of `scan`.
+    async fn build_segment(
+        self: Arc<Self>,
+        scan: Arc<SegmentScan>,
+    ) -> SqlResult<Option<BuiltSegments>> {
+        if !self.accepts_segment(&scan.segment) {
+            return Ok(None);
+        }
+        match self.aggregate_segment(&scan).await {
+            Ok(Some(built)) => Ok(Some(built)),
+            Err(error) if TRANSIENT_STATES.contains(&error.state) => Err(error),
+            // An expression can fail on a row that only a lifted filter removes.
+            Ok(None) | Err(_) => {
+                self.build.view.reject_segment(&scan.segment);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Returns `None` if the segment has too many groups.
+    async fn aggregate_segment(&self, scan: &SegmentScan) -> SqlResult<Option<BuiltSegments>> {
+        let (compiled, environment) = (&*self.compiled, &self.build.environment);
+        let row_count = scan.segment.get_row_count();
+        let max_group_count = match self.is_forced() {
+            true => MAX_GROUP_COUNT,
+            false => MAX_GROUP_COUNT.min(row_count / MIN_ROWS_PER_GROUP),
+        };
+        let reservation =
+            reserve_memory(environment.get_memory_pool(), "groups of a fused scan", 0)?;
+        let key_column = (compiled.affine_output)
+            .and_then(|output| {
+                scan.segment.get_column(compiled.dimensions[output.dimension].key_column)
+            })
+            .filter(|_| reservation.try_resize(SLOPE_BYTES_PER_ROW * row_count).is_ok());
+        let min_row_count = match (self.covers_all_keys, self.is_forced()) {
+            (true, _) => 1,
+            (false, true) => FORCED_FREQUENT_ROW_COUNT,
+            (false, false) => row_count.div_ceil(MAX_ROWS_PER_FREQUENT_ROW) as u32,
+        };
+        let (key_count, result_count) = (compiled.count_keys(), compiled.affine_results.len());
+        let mut slopes = key_column
+            .map(|column| SlopeCollector::new(column, min_row_count, key_count, result_count))
+            .transpose()?;
+        let mut collector = compiled.create_collector(scan.count_rows());
+        let mut reader = VectorReader::new(scan);
+        while let vector_indices @ [_, ..] = scan.claim_vectors() {
+            environment.add_rows_scanned(scan.count_rows_of(vector_indices) as u64);
+            let mut batches = Batches::new(vector_indices, scan.program.get_steps());
+            while batches.select_batch(&mut reader)? {
+                let has_slopes = slopes.is_some();
+                let mut add_slopes = |rows: &[u32], keys: &[_], values: &[IntegerVector]| {
+                    slopes.take_if(|slopes| slopes.add_rows(rows, keys, values).is_err());
+                };
+                collector
+                    .add_rows(&mut reader, has_slopes.then_some(&mut add_slopes as SlopeVisitor))?;
+            }
+            if collector.count_finished_groups() > MAX_UNMERGED_FACTOR * max_group_count {
+                return Ok(None);
+            }
+            let slope_size = slopes.as_ref().map_or(0, SlopeCollector::get_byte_count);
+            if reservation.try_resize(2 * collector.get_byte_count() + slope_size).is_err() {
+                slopes = None;
+                reservation.try_resize(2 * collector.get_byte_count()).map_err(convert_error)?;
+            }
+            tokio::task::yield_now().await;
+        }
+        let groups = compiled.merge_groups(collector.finish_groups()?)?;
+        let group_count = groups.as_ref().map_or(0, |groups| groups.group_count);
+        if group_count > max_group_count {
+            return Ok(None);
+        }
+        let slopes =
+            slopes.and_then(|slopes| slopes.finish_slopes(self.choose_storage(row_count)).ok());
+        let part = SnapshotPart {
+            segment: scan.segment.clone(),
+            excluded_rows: scan.excluded_rows.clone(),
+        };
+        let slopes = Vec::from_iter(slopes);
+        Ok(Some(BuiltSegments { parts: vec![part], groups, max_group_count: group_count, slopes }))
+    }
+
+    /// Merges the slopes of `built`, and stores the result in the view.
+    async fn store_partial(
+        self: Arc<Self>,
+        BuiltSegments { parts, groups, slopes, .. }: BuiltSegments,
+        is_unmerged: bool,
+    ) -> SqlResult<MatchedPartial> {
+        let no_rows = IntegerVector::repeat_value(None, 0);
+        let no_groups = Groups {
+            group_count: 0,
+            keys: vec![no_rows.into(); self.compiled.count_keys()],
+            results: Vec::new(),
+        };
+        let (base, storage) =
+            (groups.as_ref().unwrap_or(&no_groups), self.choose_storage(count_rows(&parts)));
+        let slopes = match slopes.is_empty() {
+            true => None,
+            false => merge_slopes(&slopes, base, storage).await.ok().map(Arc::new),
+        };
+        let segments =
+            parts.iter().map(|part| (part.segment.get_id(), Arc::downgrade(&part.segment)));
+        let partial = Partial {
+            members: Arc::new(Members { segments: segments.collect(), is_unmerged }),
+            excluded_rows: list_excluded_rows(&parts),
+            label: Arc::clone(&self.label),
+            base: groups.map(Arc::new),
+            corrections: None,
+            slopes,
+            slope_corrections: None,
+        };
+        self.build.view.insert_partial(partial.clone());
+        Ok(MatchedPartial { partial, parts })
+    }
 }
 
-enum Outcome {
-    Groups(Option<Groups>, Option<Arc<Slopes>>),
-    TooManyGroups,
-}
-
-async fn aggregate_segment(
-    compiled: &ViewProgram,
-    scan: &SegmentScan,
-    Limits { max_group_count, max_slope_size }: Limits,
-    environment: &TaskEnvironment,
-) -> SqlResult<Outcome> {
-    let reservation = reserve_memory(environment.get_memory_pool(), "groups of a fused scan", 0)?;
-    let key_column = (compiled.affine_output).and_then(|output| {
-        scan.segment.get_column(compiled.dimensions[output.dimension].key_column)
-    });
-    let key_column = key_column.filter(|column| {
-        reservation.try_resize(COUNTING_BYTES_PER_ROW * column.get_row_count()).is_ok()
-    });
-    let mut keys = key_column.map(FrequentKeys::count_keys).transpose()?;
-    let mut collector = compiled.create_collector(scan.count_rows());
-    let mut reader = VectorReader::new(scan);
-    while let vector_indices @ [_, ..] = scan.claim_vectors() {
-        environment.add_rows_scanned(scan.count_rows_of(vector_indices) as u64);
-        let mut batches = Batches::new(vector_indices, scan.program.get_steps());
-        while batches.select_batch(&mut reader)? {
-            collector.add_rows(&mut reader, |reader| {
-                Some(keys.as_ref()?.list_key_indices(&reader.list_rows()))
-            })?;
+impl BuiltSegments {
+    /// Moves the contents of `other` here, unless their groups differ too much or only one has slopes.
+    /// Returns whether it has.
+    fn append_segment(&mut self, other: &mut Self, compiled: &ViewProgram) -> SqlResult<bool> {
+        let max_group_count = self.max_group_count.max(other.max_group_count);
+        let groups =
+            compiled.merge_groups(self.groups.iter().chain(&other.groups).cloned().collect())?;
+        let group_limit = MAX_DISJOINT_GROUP_COUNT.max(max_group_count + max_group_count / 4);
+        if groups.as_ref().is_some_and(|groups| groups.group_count > group_limit)
+            || self.slopes.is_empty() != other.slopes.is_empty()
+        {
+            return Ok(false);
         }
-        if collector.count_finished_groups() > MAX_UNMERGED_FACTOR * max_group_count {
-            return Ok(Outcome::TooManyGroups);
-        }
-        let key_size = keys.as_ref().map_or(0, FrequentKeys::get_byte_count);
-        if reservation.try_resize(2 * collector.get_byte_count() + key_size).is_err() {
-            keys = None;
-            collector.discard_slopes();
-            reservation.try_resize(2 * collector.get_byte_count()).map_err(convert_error)?;
-        }
-        tokio::task::yield_now().await;
+        (self.groups, self.max_group_count) = (groups, max_group_count);
+        self.parts.append(&mut other.parts);
+        self.slopes.append(&mut other.slopes);
+        Ok(true)
     }
-    let CollectedGroups { groups, slope_groups } = collector.finish_groups()?;
-    let groups = compiled.merge_groups(groups)?;
-    if groups.as_ref().is_some_and(|groups| groups.group_count > max_group_count) {
-        return Ok(Outcome::TooManyGroups);
-    }
-    let slope_groups = compiled.merge_slope_groups(slope_groups)?;
-    let slopes = izip!(&keys, &groups, &slope_groups).next().map(|(keys, groups, slope_groups)| {
-        Arc::new(Slopes::new(keys, groups, slope_groups, max_slope_size))
-    });
-    Ok(Outcome::Groups(groups, slopes))
 }

@@ -139,7 +139,8 @@ pub(super) async fn sweep_periodically(executor: Weak<Executor>) {
                 && !view.is_exhausted()
                 && erasure_count.is_ok_and(|count| count == key.erasure_count)
         });
-        cache.list_views().iter().for_each(|view| view.remove_obsolete_partials());
+        let has_disk_space = storage.has_space_for_cache(0);
+        cache.list_views().iter().for_each(|view| view.remove_obsolete_partials(has_disk_space));
         cache.evict_views();
     }
 }

@@ -12,8 +12,8 @@ use rumordb_types::{Cut, SqlError, SqlResult};
 use super::aggregation::ViewProgram;
 use super::dimensions::KeyResults;
 use super::known_rows::KnownRows;
+use super::partial::Label;
 use super::slopes::Shifts;
-use super::view::Label;
 use crate::lookup::{
     Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, RowReader,
 };
@@ -21,7 +21,7 @@ use crate::lookup::{
 /// Reading more rows of a dimension by key costs more than a new build.
 const MAX_FETCHED_KEY_COUNT: usize = 16_384;
 /// A label keeps about this many rows of a dimension at most.
-const MAX_KNOWN_ROW_COUNT: usize = 32_768;
+const MAX_KNOWN_ROW_COUNT: usize = 8192;
 
 /// Reads the dimensions of one view for one task.
 pub(super) struct ChangeReader<'a> {
@@ -85,6 +85,11 @@ impl<'a> ChangeReader<'a> {
         let changes = self.reader.read_changes(&columns, &range, self.cut, self.audience).await;
         self.changes = changes.inspect_err(|error| self.failure = Some((range, error.clone())))?;
         Ok(())
+    }
+
+    /// Lets the next call of [`Self::fetch_changes`] try again.
+    pub fn clear_failure(&mut self) {
+        self.failure = None;
     }
 
     /// Takes over the rows that `label` knows. Its changes must have been fetched.

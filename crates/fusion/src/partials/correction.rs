@@ -7,29 +7,31 @@
 
 use std::sync::Arc;
 
+use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use rumordb_execution::{TaskEnvironment, TimeSlice};
-use rumordb_kernels::{GroupTable, Groups};
+use rumordb_kernels::{GroupKey, GroupTable, Groups, IntegerVector};
 use rumordb_sql::convert_error;
 use rumordb_storage::SnapshotPart;
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
 use super::affected_rows::{RowFinder, RowList};
-use super::aggregation::{CollectedGroups, ViewProgram, negate_groups, remove_zero_groups};
+use super::aggregation::{SlopeVisitor, ViewProgram, negate_groups, remove_zero_groups};
 use super::changes::{ChangeReader, Differences, KeyTables};
 use super::dimensions::KeyResults;
-use super::slopes::{Shifts, UNCOVERED, compute_effect};
-use super::view::{Label, Partial, View};
+use super::partial::{Label, MatchedPartial, Partial, count_rows, list_excluded_rows, list_parts};
+use super::slopes::{Shifts, apply_shifts, compute_effect};
+use super::view::View;
 use crate::resources::reserve_memory;
-use crate::scan::{EntryCodes, SegmentScan, select_codes};
+use crate::scan::{EntryCodes, SegmentScan};
 
-/// Segments are corrected together until they have this many affected rows.
+/// Partial aggregates are corrected together until they have this many affected rows.
 const BATCH_ROW_COUNT: usize = 1 << 18;
 /// The temporary memory for each affected row, and more for each dimension.
 const BYTES_PER_ROW: usize = 16;
-/// Each shift reads all slope groups of later rows, so a segment with more is built again.
-const MAX_SLOPE_CORRECTION_COUNT: usize = 1 << 14;
+/// Each shift reads all slope groups of later rows, so a partial aggregate with more is built again.
+const MAX_SLOPE_CORRECTION_COUNT: usize = 1 << 15;
 
 /// Corrects the partial aggregates of one view for one task.
 pub(super) struct Corrector<'a> {
@@ -41,7 +43,7 @@ pub(super) struct Corrector<'a> {
     pub reader: ChangeReader<'a>,
 }
 
-/// What the segments of one batch are corrected with.
+/// What the partial aggregates of one batch are corrected with.
 struct Batch<'a> {
     /// `None` if no segment has an affected row, or if they refer to too many unknown rows.
     tables: Option<KeyTables>,
@@ -50,49 +52,62 @@ struct Batch<'a> {
     shifts: &'a Shifts,
 }
 
+/// The groups of some affected rows at one cut. Some can be equal.
+#[derive(Default)]
+struct RowGroups {
+    groups: Vec<Groups>,
+    slope_groups: Vec<Groups>,
+}
+
 impl Corrector<'_> {
     /// Returns each of `partials` at the task's cut, or `None` where that costs too much.
     pub async fn correct_partials(
         &mut self,
-        partials: &[(SnapshotPart, Partial)],
+        partials: &[MatchedPartial],
     ) -> SqlResult<Vec<Option<Partial>>> {
         let labels = list_labels(partials);
         self.reader.fetch_changes(&labels).await?;
-        let all_labels = partials.iter().map(|(_, partial)| &partial.label);
+        let all_labels = partials.iter().map(|matched| &matched.partial.label);
         all_labels
             .max_by_key(|label| {
                 label.known_rows.iter().map(|rows| rows.count_rows()).sum::<usize>()
             })
             .inspect(|label| self.reader.adopt_rows(label));
-        let mut results = vec![None; partials.len()];
+        let (mut results, mut search_cost) = (vec![None; partials.len()], 0);
         for label in labels {
-            let has_label = |(_, partial): &(_, Partial)| partial.label.has_same_cut(label);
-            let members = partials.iter().filter(|member| has_label(member)).collect_vec();
+            let has_label = |matched: &MatchedPartial| matched.partial.label.has_same_cut(label);
+            let selected = partials.iter().filter(|matched| has_label(matched)).collect_vec();
             let differences = self.reader.find_differences(label).await?;
-            let corrected = self.correct_members(&members, &differences).await?;
+            let corrected =
+                self.apply_differences(&selected, &differences, &mut search_cost).await?;
             let indices = partials.iter().positions(has_label);
             indices.zip(corrected).for_each(|(index, partial)| results[index] = partial);
         }
+        if search_cost > 0 {
+            let storage = self.environment.get_executor().get_replication().get_storage();
+            self.view.record_search_cost(search_cost, count_rows(list_parts(partials)), storage);
+        }
         let label = Arc::new(self.reader.build_label());
-        for (result, (part, _)) in results.iter_mut().zip(partials) {
+        for (result, matched) in results.iter_mut().zip(partials) {
             if let Some(partial) = result {
                 partial.label = Arc::clone(&label);
-                partial.excluded_rows.clone_from(&part.excluded_rows);
+                partial.excluded_rows = list_excluded_rows(&matched.parts);
             }
         }
         Ok(results)
     }
 
-    /// Corrects the groups of `members`, which have one label.
-    async fn correct_members(
+    /// Corrects the groups of `partials`, which have one label, and adds to `search_cost`.
+    async fn apply_differences(
         &mut self,
-        members: &[&(SnapshotPart, Partial)],
+        partials: &[&MatchedPartial],
         differences: &Differences,
+        search_cost: &mut usize,
     ) -> SqlResult<Vec<Option<Partial>>> {
         let (Differences { changed_keys, shifts, .. }, environment) =
             (differences, self.environment);
         let (mut results, mut time_slice) = (Vec::new(), TimeSlice::start());
-        while results.len() < members.len() {
+        while results.len() < partials.len() {
             let mut finder = RowFinder {
                 compiled: self.compiled,
                 environment,
@@ -101,21 +116,21 @@ impl Corrector<'_> {
                 view: self.view,
                 is_locked: self.is_locked,
                 distinct_keys: changed_keys.iter().map(|_| GroupTable::new(1)).collect(),
+                search_cost: 0,
             };
             let reservation = reserve_memory(environment.get_memory_pool(), "corrected rows", 0)?;
             let (mut affected, mut row_count) = (Vec::new(), 0);
-            while let Some((part, partial)) = members.get(results.len() + affected.len())
+            while let Some(matched) = partials.get(results.len() + affected.len())
                 && row_count < BATCH_ROW_COUNT
             {
-                let rows = finder.find_affected_rows(part, partial)?;
-                row_count += rows.as_ref().map_or(0, |list| list.rows.len());
+                let lists = finder.find_affected_rows(matched, &mut time_slice).await?;
+                row_count += lists.iter().flatten().map(|list| list.rows.len()).sum::<usize>();
                 reservation
                     .try_resize(row_count * BYTES_PER_ROW * (1 + changed_keys.len()))
                     .map_err(convert_error)?;
-                affected.push(rows);
-                self.record_progress();
-                time_slice.yield_if_expired().await;
+                affected.push(lists);
             }
+            *search_cost += finder.search_cost;
             let hashes = finder.distinct_keys.iter().map(list_hashes).collect_vec();
             let tables = match row_count {
                 0 => None,
@@ -123,41 +138,41 @@ impl Corrector<'_> {
             };
             let batch = Batch { tables, hashes, shifts };
             environment.add_rows_scanned(row_count as u64);
-            for rows in affected {
-                let (part, partial) = members[results.len()];
-                let result = rows.map(|rows| self.correct_groups(part, partial, &rows, &batch));
+            for lists in affected {
+                let matched = partials[results.len()];
+                let result = lists.map(|lists| self.correct_groups(matched, &lists, &batch));
                 results.push(result.transpose()?.flatten());
-                self.record_progress();
+                if self.is_locked {
+                    self.view.record_progress();
+                }
                 time_slice.yield_if_expired().await;
             }
         }
         Ok(results)
     }
 
-    fn record_progress(&self) {
-        if self.is_locked {
-            self.view.record_progress();
-        }
-    }
-
-    /// Returns `partial` with the groups at the cut, or `None` if it cannot compute those.
+    /// Returns the partial aggregate with the groups at the cut, or `None` if it cannot compute those.
+    /// `lists` has the affected rows of each member.
     fn correct_groups(
         &self,
-        part: &SnapshotPart,
-        partial: &Partial,
-        rows: &RowList,
+        MatchedPartial { partial, parts }: &MatchedPartial,
+        lists: &[RowList],
         batch: &Batch,
     ) -> SqlResult<Option<Partial>> {
-        let (mut removed, mut added) = Default::default();
-        if !rows.rows.is_empty() {
-            let Some(tables) = &batch.tables else { return Ok(None) };
-            let key_indices = self.list_key_indices(partial, rows, batch);
-            let old_part =
-                SnapshotPart { excluded_rows: partial.excluded_rows.clone(), ..part.clone() };
-            removed = self.aggregate_rows(&old_part, rows, &tables.old_results, &key_indices)?;
-            added = self.aggregate_rows(part, rows, &tables.new_results, &key_indices)?;
+        let (mut removed, mut added) = (RowGroups::default(), RowGroups::default());
+        for (index, list) in lists.iter().enumerate().filter(|(_, list)| !list.rows.is_empty()) {
+            let Some(KeyTables { old_results, new_results }) = &batch.tables else {
+                return Ok(None);
+            };
+            let (hashes, part) = (self.list_covered_hashes(partial, list, batch), &parts[index]);
+            let old_part = SnapshotPart {
+                excluded_rows: partial.excluded_rows[index].clone(),
+                ..part.clone()
+            };
+            self.aggregate_rows(&old_part, list, old_results, hashes.as_ref(), &mut removed)?;
+            self.aggregate_rows(part, list, new_results, hashes.as_ref(), &mut added)?;
         }
-        let CollectedGroups { groups, slope_groups } = removed;
+        let RowGroups { groups, slope_groups } = removed;
         if !groups.is_empty() && !self.compiled.is_invertible() {
             return Ok(None);
         }
@@ -166,10 +181,9 @@ impl Corrector<'_> {
         // The shifts apply to the rows that are not affected otherwise.
         let slope_groups = slope_groups.into_iter().map(negate_groups).try_collect()?;
         self.add_slope_groups(&mut result, slope_groups)?;
-        effects.extend(self.apply_shifts(&mut result, batch.shifts)?);
-        let CollectedGroups { groups, slope_groups } = added;
-        self.add_slope_groups(&mut result, slope_groups)?;
-        effects.extend(groups);
+        effects.extend(self.apply_covered_shifts(&mut result, batch.shifts)?);
+        self.add_slope_groups(&mut result, added.slope_groups)?;
+        effects.extend(added.groups);
         if !effects.is_empty() {
             effects.extend(result.corrections.as_deref().cloned());
             result.corrections =
@@ -179,18 +193,20 @@ impl Corrector<'_> {
         Ok(result.slope_corrections.as_deref().is_none_or(is_small).then_some(result))
     }
 
-    /// Returns the key index of each of `rows`, if `partial` has slopes.
-    fn list_key_indices(
+    /// Returns the hash of the key of each row of `list`, or `None` for one that is not covered. Returns
+    /// `None` if `partial` has no slopes.
+    fn list_covered_hashes(
         &self,
         partial: &Partial,
-        rows: &RowList,
+        list: &RowList,
         batch: &Batch,
-    ) -> Option<Vec<u32>> {
+    ) -> Option<Vec<Option<u64>>> {
         let (slopes, dimension) =
             (partial.slopes.as_ref()?, self.compiled.affine_output?.dimension);
-        let find_key = |&code: &u32| slopes.find_key(batch.hashes[dimension][code as usize]?);
-        let key_indices = rows.codes[dimension].iter().map(find_key);
-        Some(key_indices.map(|key_index| key_index.unwrap_or(UNCOVERED).into()).collect())
+        let find_hash = |&code: &u32| {
+            batch.hashes[dimension][code as usize].filter(|&hash| slopes.covers_key(hash))
+        };
+        Some(list.codes[dimension].iter().map(find_hash).collect())
     }
 
     fn add_slope_groups(&self, partial: &mut Partial, mut batches: Vec<Groups>) -> SqlResult<()> {
@@ -204,55 +220,82 @@ impl Corrector<'_> {
 
     /// Applies those of `shifts` whose keys are covered to the base of `partial`, and returns their
     /// effect on its corrections.
-    fn apply_shifts(&self, partial: &mut Partial, shifts: &Shifts) -> SqlResult<Option<Groups>> {
-        let Some((slopes, base)) = partial.slopes.as_ref().zip(partial.base.as_mut()) else {
-            return Ok(None);
-        };
-        let (shifts, result_indices) =
-            (slopes.select_shifts(shifts), &self.compiled.affine_results);
+    fn apply_covered_shifts(
+        &self,
+        partial: &mut Partial,
+        shifts: &Shifts,
+    ) -> SqlResult<Option<Groups>> {
+        let shifts = shifts.iter().copied().filter(|&(hash, _)| partial.covers_key(hash));
+        let (shifts, result_indices) = (shifts.collect_vec(), &self.compiled.affine_results);
         if shifts.is_empty() {
             return Ok(None);
         }
-        slopes.apply_shifts(&shifts, Arc::make_mut(base), result_indices)?;
+        if let Some((slopes, base)) = partial.slopes.as_ref().zip(partial.base.as_mut()) {
+            apply_shifts(&shifts, slopes, Arc::make_mut(base), result_indices)?;
+        }
         let Some(slope_groups) = &partial.slope_corrections else { return Ok(None) };
         compute_effect(&shifts, slope_groups, result_indices, self.compiled.count_results())
     }
 
-    /// Returns the groups of those rows of `list` that `part` has, joined with `results`.
+    /// Adds the groups of those rows of `list` that `part` has, joined with `results`, to `output`.
+    /// `hashes` is the result of [`Self::list_covered_hashes`].
     fn aggregate_rows(
         &self,
         part: &SnapshotPart,
         list: &RowList,
         results: &[KeyResults],
-        key_indices: &Option<Vec<u32>>,
-    ) -> SqlResult<CollectedGroups> {
+        hashes: Option<&Vec<Option<u64>>>,
+        output: &mut RowGroups,
+    ) -> SqlResult<()> {
         let mut rows = list.rows.to_vec();
         if let Some(excluded_rows) = &part.excluded_rows {
             rows.retain(|&row| !excluded_rows.contains(row));
         }
         let Some(scan) = SegmentScan::for_rows(&self.compiled.program, &part.segment, &rows) else {
-            return Ok(CollectedGroups::default());
+            return Ok(());
         };
         for (index, (results, codes)) in results.iter().zip(&list.codes).enumerate() {
             let codes = EntryCodes::Listed { rows: list.rows.clone(), codes: codes.clone() };
             let table = results.build_table(codes, self.environment.get_memory_pool())?;
             scan.set_lookup_table(index, || Ok(table));
         }
+        let mut add_slopes = hashes.map(|hashes| {
+            |rows: &[u32], keys: &[GroupKey], slopes: &[IntegerVector]| {
+                let find_hash = |row| hashes[list.rows.partition_point(|other| other < row)];
+                let hashes = rows.iter().map(find_hash).collect_vec();
+                output.slope_groups.extend(build_slope_groups(&hashes, keys, slopes));
+            }
+        });
         let mut collector = self.compiled.create_collector(rows.len());
         scan.visit_rows(&rows, |reader| {
-            collector.add_rows(reader, |reader| {
-                let selected = select_codes(&list.rows, key_indices.as_ref()?, &reader.list_rows());
-                Some(selected.into_iter().map(|key_index| key_index as u16).collect())
-            })
+            collector.add_rows(reader, add_slopes.as_mut().map(|visit| visit as SlopeVisitor))
         })?;
-        collector.finish_groups()
+        output.groups.extend(collector.finish_groups()?);
+        Ok(())
     }
 }
 
+/// Returns one slope group for each row that has one of `hashes`.
+fn build_slope_groups(
+    hashes: &[Option<u64>],
+    keys: &[GroupKey],
+    slopes: &[IntegerVector],
+) -> Option<Groups> {
+    let mask: BooleanBuffer = hashes.iter().map(Option::is_some).collect();
+    let hashes = hashes.iter().flatten().map(|&hash| hash as i64).collect_vec();
+    let group_count = Some(hashes.len()).filter(|&count| count > 0)?;
+    let keys = keys.iter().map(|key| key.decode_values().filter_values(&mask));
+    Some(Groups {
+        group_count,
+        keys: keys.chain([IntegerVector::from_integers(hashes)]).map(GroupKey::from).collect(),
+        results: slopes.iter().map(|values| values.filter_values(&mask)).collect(),
+    })
+}
+
 /// Returns one label for each cut of `partials`.
-pub(super) fn list_labels(partials: &[(SnapshotPart, Partial)]) -> Vec<&Arc<Label>> {
+pub(super) fn list_labels(partials: &[MatchedPartial]) -> Vec<&Arc<Label>> {
     let mut labels: Vec<&Arc<Label>> = Vec::new();
-    for (_, partial) in partials {
+    for MatchedPartial { partial, .. } in partials {
         if !labels.iter().any(|label| label.has_same_cut(&partial.label)) {
             labels.push(&partial.label);
         }

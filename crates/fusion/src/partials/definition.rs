@@ -95,6 +95,7 @@ impl Definition {
                 Step::Lookup(lookup) => definition.add_lookup(lookup, lifting),
             }
         }
+        definition.view.is_per_segment = !definition.bound_filters.is_empty();
         (definition.view.outputs.len() < PartialAggregator::MAX_KEY_COUNT).then_some(definition)
     }
 

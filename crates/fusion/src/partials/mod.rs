@@ -1,14 +1,14 @@
 //! Partial aggregates: a repeated star query costs its changes, and not its rows (I10).
 //!
 //! A *view* is the aggregation of a fused scan without the literals that usually vary (`definition`,
-//! `linear_sum`). For each large segment, a node keeps the view's groups (`aggregation`), with the rows
-//! that they exclude and the cut at which the dimensions were read, which is their *label* (`view`).
-//! The second query of a view computes them (`build`).
+//! `linear_sum`). For its large segments, a node keeps the view's groups (`aggregation`), with the rows
+//! that they exclude and the cut at which the dimensions were read, which is their *label* (`partial`,
+//! `view`). The second query of a view computes them, and merges those of similar segments (`build`).
 //!
 //! A later task brings them to its own cut, whether that is newer, older or concurrent. It finds the
 //! rows of the dimensions that differ (`changes`, `dimensions`), and the rows of each segment that they
 //! or deletions affect (`affected_rows`). It subtracts those as they were at the label, and adds them as
-//! they are at the cut (`correction`). The change of a frequent key's price needs no rows (`affine_output`,
+//! they are at the cut (`correction`). The change of a price needs no rows (`affine_output`,
 //! `slopes`). The task then filters and merges the groups, and scans only the segments that have none (`reader`).
 //!
 //! A background task does the same on all replicas, so that labels stay recent and a replica can take
@@ -27,7 +27,10 @@ mod dimensions;
 mod known_rows;
 mod linear_sum;
 mod maintenance;
+mod partial;
 mod reader;
+mod slope_collector;
+mod slope_table;
 mod slopes;
 mod view;
 
@@ -70,10 +73,24 @@ pub fn list_aggregated_tables(operator: &dyn ExecutionPlan) -> Option<Vec<TableI
         .then(|| std::iter::once(scan.table.id).chain(dimensions).collect())
 }
 
-/// Returns the number of partial aggregates of segments that this node keeps.
-pub fn count_partial_aggregates(executor: &Executor) -> usize {
+/// The form of one partial aggregate.
+#[derive(Clone, Copy, Debug)]
+pub struct PartialSummary {
+    /// The number of its segments.
+    pub member_count: usize,
+    /// Whether some of its slopes are in a file.
+    pub uses_file: bool,
+}
+
+/// Describes each partial aggregate that this node keeps.
+pub fn summarize_partial_aggregates(executor: &Executor) -> Vec<PartialSummary> {
     let views = executor.get_node_state::<cache::ViewCache>().list_views();
-    views.iter().map(|view| view.count_partials()).sum()
+    views.iter().flat_map(|view| view.summarize_partials()).collect()
+}
+
+/// Returns the number of segments that have a partial aggregate on this node, once for each view.
+pub fn count_partial_aggregates(executor: &Executor) -> usize {
+    summarize_partial_aggregates(executor).iter().map(|summary| summary.member_count).sum()
 }
 
 /// Returns the interned values of each dimension column of each view that this node keeps.

@@ -2,21 +2,23 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
 use rumordb_storage::SnapshotPart;
-use rumordb_types::{SqlError, SqlResult};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::PartialAggregates;
-use super::build::{Build, run_build};
+use super::build::{Build, MAX_MEMBER_COUNT, MIN_MERGED_COUNT, is_mergeable, run_build};
 use super::cache::ViewCache;
 use super::changes::ChangeReader;
 use super::correction::{Corrector, list_labels};
 use super::definition::{Definition, Lifting, is_supported};
-use super::view::{Partial, Purpose, View};
+use super::partial::{MatchedPartial, count_rows, list_parts};
+use super::view::{Purpose, View};
 use crate::lookup::Audience;
 use crate::scan::Program;
 use crate::specification::{Reduction, ScanSpecification};
@@ -27,10 +29,14 @@ const MIN_SEGMENT_ROW_COUNT: usize = 1 << 14;
 const MIN_SCANNED_ROW_COUNT: usize = 1 << 17;
 /// A query scans up to this many rows instead of waiting for the task that builds their partial aggregates.
 const MAX_UNAWAITED_ROW_COUNT: usize = 1 << 18;
-/// One run of the maintenance builds about this share of the rows, as a divisor, or at least this many. So
-/// its lookups take little memory, and a query that needs the same locks or owners waits only briefly.
-const STEP_DIVISOR: usize = 16;
-const MIN_STEP_ROW_COUNT: usize = 1 << 21;
+/// One run of the maintenance builds one merged partial aggregate, or other segments with about this many
+/// rows. So a query that needs the same locks or owners waits only briefly.
+const STEP_ROW_COUNT: usize = 1 << 22;
+/// If the owners of a dimension do not answer, a task asks again once for each so many rows of the view.
+/// A new build of those would load the owners far more.
+const ROWS_PER_RETRY: usize = 1 << 24;
+const MAX_RETRY_COUNT: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Removes the segments that partial aggregates serve from `parts`, and returns their output rows.
 /// `program` is that of `scan`, and `schema` that of its output. Returns `None` if it removes none.
@@ -44,18 +50,21 @@ pub(crate) async fn read_partial_aggregates(
     let (definition, view, candidates) = choose_view(scan, program, parts, environment)?;
     let mut partials = load_partials(&view, parts, &candidates, Purpose::Query, environment).await;
     let candidate_ids: HashSet<_> = candidates.iter().map(|part| part.segment.get_id()).collect();
-    partials.retain(|(part, _)| candidate_ids.contains(&part.segment.get_id()));
+    // No row of another member passes the filters of the scan, which the definition applies to the groups.
+    partials
+        .retain(|matched| matched.partial.members.list_ids().any(|id| candidate_ids.contains(&id)));
     if partials.is_empty() {
         return None;
     }
-    let groups = partials.iter().flat_map(|(_, partial)| partial.list_groups()).cloned().collect();
+    let groups =
+        partials.iter().flat_map(|matched| matched.partial.list_groups()).cloned().collect();
     let batches = view
         .load_program()
         .and_then(|compiled| compiled.convert_groups(groups, &definition, schema));
     let batches =
         batches.inspect_err(|error| tracing::debug!(%error, "cannot merge partial aggregates"));
     let batches = batches.ok()?;
-    let served_ids: HashSet<_> = partials.iter().map(|(part, _)| part.segment.get_id()).collect();
+    let served_ids: HashSet<_> = list_parts(&partials).map(|part| part.segment.get_id()).collect();
     parts.retain(|part| !served_ids.contains(&part.segment.get_id()));
     Some(batches)
 }
@@ -77,15 +86,19 @@ pub(crate) async fn maintain_view(
     };
     let stored = view.find_partials(&parts, &environment.get_read_plan().cut);
     let missing = list_missing_parts(parts.iter().filter(is_candidate), &stored);
-    let step_row_count = MIN_STEP_ROW_COUNT.max(count_rows(&parts) / STEP_DIVISOR);
-    let mut row_count = 0;
-    let step = missing.iter().take_while_inclusive(|part| {
-        row_count += part.segment.get_row_count();
-        row_count < step_row_count
-    });
-    let step = step.cloned().collect_vec();
+    let mut step =
+        missing.iter().filter(|part| is_mergeable(part, &view, environment)).cloned().collect_vec();
+    step.truncate(step.len().div_ceil(step.len().div_ceil(MAX_MEMBER_COUNT).max(1)));
+    if step.is_empty() {
+        let mut row_count = 0;
+        let other_parts = missing.iter().take_while_inclusive(|part| {
+            row_count += part.segment.get_row_count();
+            row_count < STEP_ROW_COUNT
+        });
+        step.extend(other_parts.cloned());
+    }
     let partials = load_partials(&view, &parts, &step, Purpose::Maintenance, environment).await;
-    Ok(step.len() < missing.len() && partials.len() > stored.len())
+    Ok(step.len() < missing.len() && list_parts(&partials).count() > list_parts(&stored).count())
 }
 
 /// Returns the most general view of `scan` whose groups are few enough, and the parts that it can serve.
@@ -142,7 +155,16 @@ fn open_view(
     Some(cache.open_view(specification, partition, erasure_count))
 }
 
-/// Returns partial aggregates of `parts` at the task's cut. It may build those of `candidates`.
+/// The outcome of correcting the stored partial aggregates.
+#[derive(Default)]
+struct Corrected {
+    partials: Vec<MatchedPartial>,
+    /// Those whose correction has failed or would cost too much.
+    failed: Vec<MatchedPartial>,
+}
+
+/// Returns partial aggregates of `parts` at the task's cut, with distinct members. It may build those
+/// of `candidates`.
 ///
 /// It also corrects those that the task does not need, so that a view has few different labels.
 async fn load_partials(
@@ -151,8 +173,8 @@ async fn load_partials(
     candidates: &[SnapshotPart],
     purpose: Purpose,
     environment: &Arc<TaskEnvironment>,
-) -> Vec<(SnapshotPart, Partial)> {
-    if view.count_partials() == 0 && view.skip_build(purpose) {
+) -> Vec<MatchedPartial> {
+    if !view.has_partials() && view.skip_build(purpose) {
         return Vec::new();
     }
     let Ok(compiled) = view.load_program() else { return Vec::new() };
@@ -161,83 +183,107 @@ async fn load_partials(
     let reader = ChangeReader::new(&compiled, environment, audience);
     let mut corrector =
         Corrector { view, compiled: &compiled, environment, is_locked: false, reader };
-    let (mut partials, mut failed) = correct_stored_partials(&mut corrector, parts).await;
-    let mut missing = list_missing_parts(candidates.iter().chain(&failed), &partials);
-    let lock = match count_rows(&missing) {
-        0 => None,
-        1..=MAX_UNAWAITED_ROW_COUNT => view.try_acquire_lock(),
-        _ => view.acquire_lock().await,
-    };
-    if lock.is_some() || count_rows(&missing) > MAX_UNAWAITED_ROW_COUNT {
+    let mut has_waited = false;
+    let (Corrected { mut partials, failed }, lock) = loop {
+        let build_count = view.get_build_count();
+        let corrected = correct_stored_partials(&mut corrector, parts).await;
+        let needed_parts = candidates.iter().chain(list_parts(&corrected.failed));
+        let missing_row_count = count_rows(&list_missing_parts(needed_parts, &corrected.partials));
+        let lock = match missing_row_count {
+            0 => None,
+            1..=MAX_UNAWAITED_ROW_COUNT => view.try_acquire_lock(),
+            _ => view.acquire_lock().await,
+        };
+        if lock.is_none() && missing_row_count <= MAX_UNAWAITED_ROW_COUNT {
+            break (corrected, lock);
+        }
+        // The tasks that have waited for one build correct its result at once, and not in turn.
+        let is_built = view.get_build_count() != build_count;
+        if is_built && !std::mem::replace(&mut has_waited, true) {
+            continue;
+        }
         corrector.is_locked = true;
-        let corrected;
-        (corrected, failed) = correct_stored_partials(&mut corrector, &missing).await;
-        partials.extend(corrected);
-        missing = list_missing_parts(candidates, &partials);
-    }
-    let has_removed = corrector.is_locked
-        && view.remove_partials(failed.iter().map(|part| part.segment.get_id()), cut);
-    if count_rows(partials.iter().map(|(part, _)| part)) > count_rows(&failed) {
+        match is_built || !corrected.failed.is_empty() {
+            true => break (correct_stored_partials(&mut corrector, parts).await, lock),
+            false => break (corrected, lock),
+        }
+    };
+    // A partial aggregate with a later label serves other tasks, so no build may replace it.
+    let (removed, kept): (Vec<_>, Vec<_>) = (failed.into_iter())
+        .partition(|matched| corrector.is_locked && view.remove_partial(&matched.partial, cut));
+    if count_rows(list_parts(&partials)) > count_rows(list_parts(removed.iter().chain(&kept))) {
         view.record_hit(purpose);
-    } else if has_removed {
+    } else if !removed.is_empty() {
         view.record_failure(purpose);
     }
+    let mut missing = list_missing_parts(candidates, partials.iter().chain(&kept));
     if let Some(lock) = lock.filter(|_| !missing.is_empty() && view.claim_build(purpose)) {
+        let unmerged = partials.iter().filter(|matched| matched.partial.members.is_unmerged);
+        let unmerged = list_parts(unmerged).cloned().collect_vec();
+        let final_count =
+            missing.iter().filter(|part| is_mergeable(part, view, environment)).count();
+        if final_count > 0 && final_count + unmerged.len() >= MIN_MERGED_COUNT {
+            missing.splice(0..0, unmerged);
+        }
         let (view, environment) = (Arc::clone(view), Arc::clone(environment));
-        let build = Build {
-            view,
-            parts: missing,
-            total_row_count: count_rows(parts),
-            purpose,
-            environment,
-        };
-        partials.extend(run_build(build, lock).await);
+        let total_row_count = count_rows(parts);
+        let build = Build { view, parts: missing, total_row_count, purpose, environment };
+        for built in run_build(build, lock).await {
+            partials.retain(|other| !other.partial.members.overlaps_with(&built.partial.members));
+            partials.push(built);
+        }
     }
     partials
 }
 
-/// Corrects the stored partial aggregates of `parts` to the task's cut, and stores the results. Returns
-/// those, and the parts whose correction has failed or would cost too much.
+/// Corrects the stored partial aggregates of `parts` to the task's cut, and stores the results.
 async fn correct_stored_partials(
     corrector: &mut Corrector<'_>,
     parts: &[SnapshotPart],
-) -> (Vec<(SnapshotPart, Partial)>, Vec<SnapshotPart>) {
+) -> Corrected {
     let (view, cut) = (corrector.view, &corrector.environment.get_read_plan().cut);
     let mut stored = view.find_partials(parts, cut);
     if stored.is_empty() {
-        return Default::default();
+        return Corrected::default();
     }
-    let correct_all = async {
-        corrector.reader.fetch_changes(&list_labels(&stored)).await?;
-        // Other tasks have left nearer labels meanwhile, which the same changes usually serve.
-        stored = view.find_partials(parts, cut);
-        corrector.correct_partials(&stored).await
-    };
-    let results = correct_all.await.unwrap_or_else(|error| {
+    // A task with the lock has already made its attempts.
+    let retry_count = MAX_RETRY_COUNT.min(count_rows(list_parts(&stored)) / ROWS_PER_RETRY);
+    let mut retry_count = if corrector.is_locked { 0 } else { retry_count };
+    let results = loop {
+        let correct_all = async {
+            corrector.reader.fetch_changes(&list_labels(&stored)).await?;
+            // Other tasks have left nearer labels meanwhile, which the same changes usually serve.
+            stored = view.find_partials(parts, cut);
+            corrector.correct_partials(&stored).await
+        };
+        let error = match correct_all.await {
+            Ok(results) => break results,
+            Err(error) => error,
+        };
         tracing::debug!(%error, "cannot correct partial aggregates");
-        vec![None; stored.len()]
-    });
+        if error.state != SqlState::DATA_UNAVAILABLE || retry_count == 0 {
+            break vec![None; stored.len()];
+        }
+        retry_count -= 1;
+        corrector.reader.clear_failure();
+        tokio::time::sleep(RETRY_DELAY).await;
+        stored = view.find_partials(parts, cut);
+    };
     let (partials, failed): (Vec<_>, Vec<_>) = (stored.into_iter().zip(results))
-        .map(|((part, _), result)| match result {
-            Some(partial) => Ok((part, partial)),
-            None => Err(part),
+        .map(|(matched, result)| match result {
+            Some(partial) => Ok(MatchedPartial { partial, ..matched }),
+            None => Err(matched),
         })
         .partition_result();
-    view.store_partials(
-        partials.iter().map(|(part, partial)| (part.segment.get_id(), partial.clone())),
-    );
-    (partials, failed)
+    view.store_versions(partials.iter().map(|matched| &matched.partial));
+    Corrected { partials, failed }
 }
 
-/// Returns the distinct `parts` that have none of `partials`.
+/// Returns the distinct `parts` that are no member of `partials`.
 fn list_missing_parts<'a>(
     parts: impl IntoIterator<Item = &'a SnapshotPart>,
-    partials: &[(SnapshotPart, Partial)],
+    partials: impl IntoIterator<Item = &'a MatchedPartial>,
 ) -> Vec<SnapshotPart> {
-    let mut ids: HashSet<_> = partials.iter().map(|(part, _)| part.segment.get_id()).collect();
+    let mut ids: HashSet<_> = list_parts(partials).map(|part| part.segment.get_id()).collect();
     parts.into_iter().filter(|part| ids.insert(part.segment.get_id())).cloned().collect()
-}
-
-fn count_rows<'a>(parts: impl IntoIterator<Item = &'a SnapshotPart>) -> usize {
-    parts.into_iter().map(|part| part.segment.get_row_count()).sum()
 }

@@ -8,17 +8,15 @@ use std::time::{Duration, Instant};
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use rumordb_kernels::Groups;
 use rumordb_segment::Segment;
-use rumordb_storage::SnapshotPart;
+use rumordb_storage::{CacheFile, SnapshotPart, Storage};
 use rumordb_types::{Cut, PartitionId, SqlResult};
 use tokio::sync::OwnedMutexGuard;
 
-use super::PartialAggregates;
 use super::aggregation::ViewProgram;
-use super::known_rows::KnownRows;
-use super::slopes::Slopes;
+use super::partial::{Label, MatchedPartial, Partial};
+use super::{PartialAggregates, PartialSummary};
 use crate::specification::ScanSpecification;
 
 /// The number of tasks that scan before the next one builds doubles with each of this many failures in a row.
@@ -35,6 +33,14 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for a build, which ends by itself. A task that stopped waiting would scan the same rows and
 /// repeat the same lookups. Admission control resumes a paused build once the waiting tasks are idle.
 const BUILD_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The searches for uncovered keys may cost this many searched rows a second, which is about 3% of a core.
+const FREE_SEARCH_COST_PER_SECOND: f64 = 2e7;
+/// Once their further cost is this many times the rows of the view, it builds the slopes of all keys.
+const MAX_SEARCH_COST_PER_ROW: f64 = 2.0;
+/// The factor by which that limit grows each time, because such a build can fail to get the slopes.
+const SEARCH_LIMIT_GROWTH: f64 = 8.0;
+/// An upper estimate of the disk space for the slopes of all keys.
+const SLOPE_FILE_BYTES_PER_ROW: usize = 6;
 const ESTIMATED_PROGRAM_BYTES: usize = 16 << 10;
 const ESTIMATED_PARTIAL_BYTES: usize = 1 << 10;
 const ESTIMATED_KNOWN_ROW_BYTES: usize = 160;
@@ -48,6 +54,8 @@ pub(super) struct View {
     is_building: AtomicBool,
     /// The number of steps that tasks have made.
     step_count: AtomicUsize,
+    /// The number of partial aggregates that have been built.
+    build_count: AtomicUsize,
     program: OnceLock<SqlResult<Arc<ViewProgram>>>,
     /// Limits and measures the interned values of `program`.
     interner_pool: Arc<dyn MemoryPool>,
@@ -73,8 +81,13 @@ struct Backoff {
 }
 
 struct ViewState {
-    /// By the id of the segment, with the time when each was stored, in that order.
-    partials: HashMap<u64, Vec<(Partial, Instant)>>,
+    /// By the address of their members, of which no two have a common segment.
+    partials: HashMap<usize, Versions>,
+    slope_file: Weak<CacheFile>,
+    /// The cost of the recent searches for uncovered keys, and the time at which it was computed.
+    search_cost: (f64, Instant),
+    /// How often that cost has exceeded its limit.
+    excess_count: i32,
     usage: Usage,
     /// By [`Purpose`].
     backoffs: [Backoff; 2],
@@ -84,6 +97,9 @@ struct ViewState {
     rejection: Option<(usize, Instant)>,
 }
 
+/// The versions of one partial aggregate, at least one, with the time when each was stored, in that order.
+type Versions = Vec<(Partial, Instant)>;
+
 /// When a view was used. The order is that of eviction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Usage {
@@ -91,48 +107,6 @@ pub(super) struct Usage {
     pub hit_time: Option<Instant>,
     /// When any task last opened it, also one of the maintenance.
     pub open_time: Instant,
-}
-
-/// The groups of the rows of `segment` without `excluded_rows`, with the dimensions at `label`.
-#[derive(Clone)]
-pub(super) struct Partial {
-    pub segment: Weak<Segment>,
-    pub excluded_rows: Option<Arc<RoaringBitmap>>,
-    pub label: Arc<Label>,
-    /// The groups of the build, in their order, with the shifts of the covered keys since then.
-    pub base: Option<Arc<Groups>>,
-    /// The signed groups of all other changes.
-    pub corrections: Option<Arc<Groups>>,
-    pub slopes: Option<Arc<Slopes>>,
-    /// The signed slope groups of the rows that have changed since the build.
-    pub slope_corrections: Option<Arc<Groups>>,
-}
-
-/// A cut, and some rows of each dimension at that cut.
-pub(super) struct Label {
-    pub cut: Cut,
-    pub known_rows: Vec<Arc<KnownRows>>,
-}
-
-impl Label {
-    pub fn has_same_cut(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other) || self.cut.vector == other.cut.vector
-    }
-}
-
-impl Partial {
-    pub fn list_groups(&self) -> impl Iterator<Item = &Groups> {
-        self.base.iter().chain(&self.corrections).map(Arc::as_ref)
-    }
-
-    fn measure_distance(&self, cut: &Cut) -> u64 {
-        self.label.cut.timestamp.0.abs_diff(cut.timestamp.0)
-    }
-
-    /// Returns whether the label is strictly after `cut`.
-    fn is_newer_than(&self, cut: &Cut) -> bool {
-        self.label.cut.vector != cut.vector && self.label.cut.vector.covers(&cut.vector)
-    }
 }
 
 impl View {
@@ -144,6 +118,9 @@ impl View {
     ) -> Self {
         let state = ViewState {
             partials: HashMap::new(),
+            slope_file: Weak::new(),
+            search_cost: (0.0, Instant::now()),
+            excess_count: 0,
             usage: Usage { hit_time: None, open_time: Instant::now() },
             // The first query scans, unless the view has already served on another replica.
             backoffs: [
@@ -162,6 +139,7 @@ impl View {
             work_lock: Default::default(),
             is_building: AtomicBool::new(false),
             step_count: AtomicUsize::new(0),
+            build_count: AtomicUsize::new(0),
             program: OnceLock::new(),
             interner_pool: Arc::new(GreedyMemoryPool::new(interner_limit)),
             partial_byte_count: AtomicUsize::new(0),
@@ -186,8 +164,57 @@ impl View {
         backoff.failure_count == MAX_BACKOFF_EXPONENT && backoff.remaining_task_count == 0
     }
 
-    pub fn count_partials(&self) -> usize {
-        self.state.lock().partials.len()
+    pub fn has_partials(&self) -> bool {
+        !self.state.lock().partials.is_empty()
+    }
+
+    pub fn summarize_partials(&self) -> Vec<PartialSummary> {
+        let summarize_partial = |partial: &Partial| PartialSummary {
+            member_count: partial.members.segments.len(),
+            uses_file: partial.uses_file(),
+        };
+        self.state.lock().list_partials().map(summarize_partial).collect()
+    }
+
+    pub fn get_build_count(&self) -> usize {
+        self.build_count.load(Relaxed)
+    }
+
+    /// Returns the file for the slopes of `row_count` rows, unless the disk lacks the space.
+    pub fn open_slope_file(&self, storage: &Storage, row_count: usize) -> Option<Arc<CacheFile>> {
+        let byte_count =
+            usize::from(self.needs_all_slopes()) * SLOPE_FILE_BYTES_PER_ROW * row_count;
+        storage.has_space_for_cache(byte_count as u64).then_some(())?;
+        let existing = self.state.lock().slope_file.upgrade();
+        let file = existing.or_else(|| storage.create_cache_file().ok())?;
+        self.state.lock().slope_file = Arc::downgrade(&file);
+        Some(file)
+    }
+
+    /// Returns whether a build must cover all keys, because the infrequent ones change often.
+    pub fn needs_all_slopes(&self) -> bool {
+        self.state.lock().excess_count > 0
+    }
+
+    /// Records searches for uncovered keys, which have cost as much as that of `cost` rows. Once they cost
+    /// too much for the `row_count` rows of the view, it removes the partial aggregates that need them.
+    pub fn record_search_cost(&self, cost: usize, row_count: usize, storage: &Storage) {
+        let mut state = self.state.lock();
+        let (earlier_cost, time) = state.search_cost;
+        let is_forced = self.specification.partial_aggregates == PartialAggregates::Always;
+        let free_cost = if is_forced { 0.0 } else { FREE_SEARCH_COST_PER_SECOND };
+        let cost = (earlier_cost - time.elapsed().as_secs_f64() * free_cost).max(0.0) + cost as f64;
+        state.search_cost = (cost, Instant::now());
+        let limit = MAX_SEARCH_COST_PER_ROW * row_count as f64 + free_cost;
+        if cost > limit * SEARCH_LIMIT_GROWTH.powi(state.excess_count)
+            && storage.has_space_for_cache((SLOPE_FILE_BYTES_PER_ROW * row_count) as u64)
+        {
+            (state.search_cost.0, state.excess_count) = (0.0, state.excess_count + 1);
+            state.partials.retain(|_, versions| {
+                versions[0].0.slopes.as_ref().is_some_and(|slopes| slopes.covers_all_keys())
+            });
+            self.update_size(&state);
+        }
     }
 
     pub fn get_usage(&self) -> Usage {
@@ -279,84 +306,106 @@ impl View {
     /// Returns whether `segment` has a partial aggregate, or is clearly larger than the rejected ones.
     pub fn accepts_segment(&self, segment: &Segment) -> bool {
         let state = self.state.lock();
-        state.partials.contains_key(&segment.get_id())
-            || state.rejection.is_none_or(|(row_count, time)| {
-                segment.get_row_count() > 2 * row_count || time.elapsed() >= REJECTION_PERIOD
-            })
+        let mut ids = state.list_partials().flat_map(|partial| partial.members.list_ids());
+        state.rejection.is_none_or(|(row_count, time)| {
+            segment.get_row_count() > 2 * row_count || time.elapsed() >= REJECTION_PERIOD
+        }) || ids.contains(&segment.get_id())
     }
 
-    /// Returns those of `parts` that have a partial aggregate, with the one whose label is nearest to `cut`.
-    pub fn find_partials(&self, parts: &[SnapshotPart], cut: &Cut) -> Vec<(SnapshotPart, Partial)> {
-        let state = self.state.lock();
-        let find_partial = |part: &SnapshotPart| {
-            let versions = state.partials.get(&part.segment.get_id())?.iter().rev();
-            let (partial, _) = versions.min_by_key(|(partial, _)| partial.measure_distance(cut))?;
-            Some((part.clone(), partial.clone()))
+    /// Returns the partial aggregates all of whose members are among `parts`, each in the version whose
+    /// label is nearest to `cut`.
+    pub fn find_partials(&self, parts: &[SnapshotPart], cut: &Cut) -> Vec<MatchedPartial> {
+        let parts: HashMap<_, _> = parts.iter().map(|part| (part.segment.get_id(), part)).collect();
+        let match_partial = |versions: &Versions| {
+            let (partial, _) =
+                versions.iter().rev().min_by_key(|(partial, _)| partial.measure_distance(cut))?;
+            let parts = partial.members.list_ids().map(|id| parts.get(&id).copied().cloned());
+            Some(MatchedPartial { parts: parts.collect::<Option<_>>()?, partial: partial.clone() })
         };
-        parts.iter().filter_map(find_partial).collect()
+        self.state.lock().partials.values().filter_map(match_partial).collect()
     }
 
-    /// Adds `partials` for the segments with their ids, except where one has a slightly later label.
-    pub fn store_partials(&self, partials: impl IntoIterator<Item = (u64, Partial)>) {
+    /// Adds a newly built `partial`, which replaces those with one of its members.
+    pub fn insert_partial(&self, partial: Partial) {
+        let mut state = self.state.lock();
+        state.partials.retain(|_, versions| !versions[0].0.members.overlaps_with(&partial.members));
+        state.partials.insert(get_key(&partial), vec![(partial, Instant::now())]);
+        self.build_count.fetch_add(1, Relaxed);
+        self.update_size(&state);
+    }
+
+    /// Adds the corrected `partials`, except where one has been removed or has a slightly later label.
+    pub fn store_versions<'a>(&self, partials: impl IntoIterator<Item = &'a Partial>) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        for (id, partial) in partials {
-            let (versions, cut) = (state.partials.entry(id).or_default(), &partial.label.cut);
+        for partial in partials {
+            let Some(versions) = state.partials.get_mut(&get_key(partial)) else { continue };
+            let cut = &partial.label.cut;
             let is_near =
                 |other: &Partial| other.measure_distance(cut) <= MIN_VERSION_DISTANCE_MICROSECONDS;
             if !versions.iter().any(|(other, _)| is_near(other) && other.is_newer_than(cut)) {
                 versions.retain(|(other, _)| !is_near(other));
-                versions.push((partial, now));
+                versions.push((partial.clone(), now));
                 versions.drain(..versions.len().saturating_sub(MAX_VERSION_COUNT));
             }
         }
-        self.update_size(&state);
     }
 
-    /// Removes the partial aggregates of the segments with `ids`, which a task at `cut` has failed to
-    /// correct. Those with a later label stay. Returns whether it has removed any.
-    pub fn remove_partials(&self, ids: impl IntoIterator<Item = u64>, cut: &Cut) -> bool {
-        let (mut state, mut has_removed) = (self.state.lock(), false);
-        for id in ids {
-            if let Some(versions) = state.partials.get_mut(&id) {
-                has_removed |=
-                    versions.extract_if(.., |(partial, _)| !partial.is_newer_than(cut)).count() > 0;
-            }
+    /// Removes the versions of `partial`, which a task at `cut` has failed to correct. Returns `false`
+    /// if one stays, because it has a later label.
+    pub fn remove_partial(&self, partial: &Partial, cut: &Cut) -> bool {
+        let (mut state, key) = (self.state.lock(), get_key(partial));
+        let mut versions = state.partials.remove(&key).unwrap_or_default();
+        versions.retain(|(version, _)| version.is_newer_than(cut));
+        let is_removed = versions.is_empty();
+        if !is_removed {
+            state.partials.insert(key, versions);
         }
-        state.partials.retain(|_, versions| !versions.is_empty());
-        has_removed
+        is_removed
     }
 
-    /// Removes the partial aggregates of the segments that no longer exist, and old versions.
-    pub fn remove_obsolete_partials(&self) {
+    /// Removes old versions, and the partial aggregates of segments that no longer exist. Without
+    /// `has_disk_space`, it also removes those that use the slope file.
+    pub fn remove_obsolete_partials(&self, has_disk_space: bool) {
         let mut state = self.state.lock();
         state.partials.retain(|_, versions| {
             let newest_time = versions.iter().map(|(partial, _)| partial.label.cut.timestamp).max();
             versions.retain(|(partial, store_time)| {
-                partial.segment.strong_count() > 0
-                    && (Some(partial.label.cut.timestamp) == newest_time
-                        || store_time.elapsed() < OLD_VERSION_RETENTION_PERIOD)
+                Some(partial.label.cut.timestamp) == newest_time
+                    || store_time.elapsed() < OLD_VERSION_RETENTION_PERIOD
             });
-            !versions.is_empty()
+            let (partial, _) = &versions[0];
+            partial.members.segments.iter().all(|(_, segment)| segment.strong_count() > 0)
+                && (has_disk_space || !partial.uses_file())
         });
         self.update_size(&state);
     }
 
     fn update_size(&self, state: &ViewState) {
-        let partials = state.partials.values().flatten().map(|(partial, _)| partial);
-        let groups = partials
+        let versions = state.partials.values().flatten().map(|(partial, _)| partial);
+        let groups = versions
             .clone()
             .flat_map(|partial| partial.list_groups().chain(partial.slope_corrections.as_deref()));
         let groups =
             groups.unique_by(|&groups| std::ptr::from_ref(groups)).map(Groups::get_byte_count);
-        let slopes = partials.clone().flat_map(|partial| &partial.slopes);
-        let slope_sizes =
-            slopes.unique_by(|slopes| Arc::as_ptr(slopes)).map(|slopes| slopes.get_byte_count());
-        let labels = partials.map(|partial| &partial.label).unique_by(|label| Arc::as_ptr(label));
-        let known_rows =
-            labels.flat_map(|label| &label.known_rows).unique_by(|rows| Arc::as_ptr(rows));
-        let size = groups.chain(slope_sizes).sum::<usize>()
+        let slopes = state.list_partials().flat_map(|partial| &partial.slopes);
+        // The labels share most of their rows.
+        let count_rows =
+            |label: &Label| label.known_rows.iter().map(|rows| rows.count_rows()).sum::<usize>();
+        let known_row_count = versions.map(|partial| count_rows(&partial.label)).max();
+        let size = groups.chain(slopes.map(|slopes| slopes.get_byte_count())).sum::<usize>()
             + state.partials.len() * ESTIMATED_PARTIAL_BYTES
-            + known_rows.map(|rows| rows.count_rows()).sum::<usize>() * ESTIMATED_KNOWN_ROW_BYTES;
+            + known_row_count.unwrap_or(0) * ESTIMATED_KNOWN_ROW_BYTES;
         self.partial_byte_count.store(size, Relaxed);
     }
+}
+
+impl ViewState {
+    /// Returns one version of each partial aggregate.
+    fn list_partials(&self) -> impl Iterator<Item = &Partial> {
+        self.partials.values().map(|versions| &versions[0].0)
+    }
+}
+
+fn get_key(partial: &Partial) -> usize {
+    Arc::as_ptr(&partial.members).addr()
 }

@@ -56,7 +56,7 @@ impl SegmentScan {
 }
 
 /// Returns the element of `codes` for each of `selected_rows`, a subsequence of the ascending `rows`.
-pub(crate) fn select_codes(rows: &[u32], codes: &[u32], selected_rows: &[u32]) -> Vec<u32> {
+pub(super) fn select_codes(rows: &[u32], codes: &[u32], selected_rows: &[u32]) -> Vec<u32> {
     let mut index =
         selected_rows.first().map_or(0, |first| rows.partition_point(|row| row < first));
     let find_code = |&selected_row: &u32| {

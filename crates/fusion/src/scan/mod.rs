@@ -23,7 +23,6 @@ pub(crate) use batches::Batches;
 pub(crate) use compiler::plan_expression;
 pub(crate) use encoding::Encoding;
 pub(crate) use expression::{IntegerExpression, Values};
-pub(crate) use listed_rows::select_codes;
 pub(crate) use lookup_table::{EntryCodes, LookupTable, Matches, MatchingRows};
 pub(crate) use match_pruning::{MatchPruner, build_index_vector, expand_ranges};
 pub(crate) use program::{CompiledLookup, Output, OutputCompiler, Program};

@@ -44,6 +44,7 @@ impl ScanSpecification {
             value_range: _,
             partial_aggregates: _,
             is_maintenance: _,
+            is_per_segment: _,
         } = self;
         let mut expressions: Vec<&Expression> = outputs.iter().collect();
         for step in steps {

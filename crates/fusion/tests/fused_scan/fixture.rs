@@ -25,15 +25,16 @@ use rumordb_execution::{
     ExchangeReadExec, Executor, ExecutorOptions, Placement, Routing, Stage, StageGraph,
 };
 use rumordb_fusion::{
-    FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PlanningContext, SharingPolicy,
-    count_partial_aggregates, count_spilled_blocks, count_uncached_segments, fuse_plan,
-    limit_dimension_cache, list_cached_values, list_view_values, start_dimension_cache,
+    FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PartialSummary, PlanningContext,
+    SharingPolicy, count_partial_aggregates, count_spilled_blocks, count_uncached_segments,
+    fuse_plan, limit_dimension_cache, list_cached_values, list_view_values, start_dimension_cache,
     start_lookup_service, start_partial_aggregates, start_scan_sharing,
+    summarize_partial_aggregates,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
 use rumordb_sql::{TableResolver, build_session_state, convert_error, plan_query, wrap_error};
-use rumordb_storage::build_blocks;
+use rumordb_storage::{StorageOptions, build_blocks};
 use rumordb_types::array::build_array;
 use rumordb_types::{Mutation, MutationBody, Operation, SqlResult, TableSchema, Value};
 
@@ -88,7 +89,19 @@ impl LeafRunner {
 impl Fixture {
     /// Loads most rows as blocks, inserts the others singly, and deletes some.
     pub async fn start(node_count: u16, tables: Vec<Table>, memory_limit: usize) -> Self {
-        let cluster = TestCluster::start(node_count, 3).await;
+        Self::start_with_segments(node_count, tables, memory_limit, None).await
+    }
+
+    /// With `segment_row_count`, the tables get many final segments of about that size.
+    pub async fn start_with_segments(
+        node_count: u16,
+        tables: Vec<Table>,
+        memory_limit: usize,
+        segment_row_count: Option<usize>,
+    ) -> Self {
+        let mut options = StorageOptions::default();
+        options.segment_row_count = segment_row_count.unwrap_or(options.segment_row_count);
+        let cluster = TestCluster::start_with_options(node_count, 3, options).await;
         let start_executor = |node| {
             let options = ExecutorOptions { memory_limit, ..ExecutorOptions::default() };
             let executor = Executor::start(node, options, vec![Arc::new(FusionCodec)]).unwrap();
@@ -101,7 +114,9 @@ impl Fixture {
         let (mut loads, mut changes, mut memory_tables) = (Vec::new(), Vec::new(), HashMap::new());
         for Table { schema, rows } in tables {
             let (loaded_rows, inserted_rows) = rows.split_at(rows.len() - rows.len() / 40);
-            for rows in loaded_rows.chunks(loaded_rows.len() / 3 + 1) {
+            let block_row_count = segment_row_count
+                .map_or(loaded_rows.len() / 3 + 1, |count| count * layout.partitions.len());
+            for rows in loaded_rows.chunks(block_row_count) {
                 let blocks = build_blocks(&schema, &[build_batch(&schema, rows)], &layout).unwrap();
                 loads.push(Mutation { schema: schema.clone(), body: MutationBody::Blocks(blocks) });
             }
@@ -121,7 +136,10 @@ impl Fixture {
             let memory_table = MemTable::try_new(batch.schema(), vec![vec![batch]]).unwrap();
             memory_tables.insert(schema.name.clone(), (schema, Arc::new(memory_table)));
         }
-        cluster.commit_visibly(loads).await;
+        let mutation_count = segment_row_count.map_or(loads.len(), |_| 1);
+        for loads in loads.chunks(mutation_count) {
+            cluster.commit_visibly(loads.to_vec()).await;
+        }
         let token = cluster.commit_visibly(changes).await;
         let read_plan = cluster.get_node(0).choose_cut(&token).await.unwrap();
         let runner = LeafRunner {
@@ -141,6 +159,11 @@ impl Fixture {
     /// Returns the number of partial aggregates of each node.
     pub fn count_partial_aggregates(&self) -> Vec<usize> {
         self.executors.iter().map(|executor| count_partial_aggregates(executor)).collect()
+    }
+
+    /// Describes the partial aggregates of all nodes.
+    pub fn summarize_partial_aggregates(&self) -> Vec<PartialSummary> {
+        self.executors.iter().flat_map(|executor| summarize_partial_aggregates(executor)).collect()
     }
 
     /// Returns whether the dimension cache or a view of any node has interned `text`.

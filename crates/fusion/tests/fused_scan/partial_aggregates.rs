@@ -38,8 +38,17 @@ const QUERIES: [&str; 13] = [
     "SELECT sum(1000 / quantity) $ITEMS WHERE quantity >= 1 + $N / 9",
 ];
 
+/// Each of three partitions then has more final segments than one partial aggregate holds.
+const SMALL_SEGMENT_ROW_COUNT: usize = 400;
+
 async fn start_fixture(node_count: u16) -> Fixture {
-    let fixture = Fixture::start(node_count, generate_tables(SALE_COUNT), 1 << 30).await;
+    start_with_segments(node_count, None).await
+}
+
+async fn start_with_segments(node_count: u16, segment_row_count: Option<usize>) -> Fixture {
+    let tables = generate_tables(SALE_COUNT);
+    let fixture =
+        Fixture::start_with_segments(node_count, tables, 1 << 30, segment_row_count).await;
     fixture.enable_dimension_cache();
     fixture
 }
@@ -88,9 +97,13 @@ fn generate_changes(fixture: &Fixture, random: &mut StdRng) -> Vec<Mutation> {
 }
 
 /// Commits at any node after any earlier cut, so that the cuts of the queries are old, new and concurrent.
-async fn check_random_history(node_count: u16, step_count: usize) {
-    let (mut fixture, mut random) =
-        (start_fixture(node_count).await, StdRng::seed_from_u64(node_count.into()));
+async fn check_random_history(
+    node_count: u16,
+    step_count: usize,
+    segment_row_count: Option<usize>,
+) {
+    let mut fixture = start_with_segments(node_count, segment_row_count).await;
+    let mut random = StdRng::seed_from_u64(node_count.into());
     let mut cuts = vec![fixture.runner.read_plan.cut.clone()];
     let mut node_tokens = vec![Cut::default(); node_count.into()];
     for _ in
@@ -116,12 +129,17 @@ async fn check_random_history(node_count: u16, step_count: usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn partial_aggregates_are_exact_at_every_cut_of_a_random_history() {
-    check_random_history(3, 16).await;
+    check_random_history(3, 16, None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merged_partial_aggregates_are_exact_at_every_cut_of_a_random_history() {
+    check_random_history(3, 12, Some(SMALL_SEGMENT_ROW_COUNT)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn partial_aggregates_are_exact_through_relays() {
-    check_random_history(21, 2).await;
+    check_random_history(21, 2, None).await;
 }
 
 /// Repeats `sql` until it reads few rows. A merge of segments or a hedged task can delay that.
@@ -171,6 +189,58 @@ async fn repeated_change_of_a_popular_price_reads_none_of_its_sales() {
         compare_with_scan(&fixture, &build_query(QUERIES[1 + step % 2], 1 + step as u32 / 3)).await;
     }
     assert!(served_count > 0);
+    fixture.cluster.shutdown().await;
+}
+
+/// Returns new prices and costs for the items with `ranks`. Few of the costs are NULL.
+fn build_prices(fixture: &Fixture, ranks: &[i64], random: &mut StdRng) -> Mutation {
+    let build_price = |&rank: &i64| {
+        let (column, value) = (random.random_range(2..4), random.random_range(-999..999));
+        let is_null = column == 3 && value % 16 == 0;
+        build_update(
+            build_item_id(rank),
+            column,
+            if is_null { Value::Null } else { Value::Decimal(value) },
+        )
+    };
+    build_mutation(fixture, "items", ranks.iter().map(build_price).collect())
+}
+
+/// Returns the rank of an item that has few sales.
+fn generate_rare_rank(random: &mut StdRng) -> i64 {
+    random.random_range(3..104_i64).pow(2) + random.random_range(0..3)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prices_of_rare_items_soon_read_no_sales_and_stay_exact_beside_other_changes() {
+    let mut fixture = start_with_segments(3, Some(SMALL_SEGMENT_ROW_COUNT)).await;
+    let (mut random, mut cuts) = (StdRng::seed_from_u64(1), Vec::new());
+    let generate_ranks =
+        |random: &mut StdRng| (0..40).map(|_| generate_rare_rank(random)).unique().collect_vec();
+    // The 40 items have about 3,000 sales. A merge of segments or a hedged task can delay the end.
+    for step in 0.. {
+        assert!(step < 100, "no query has read few rows");
+        let prices = build_prices(&fixture, &generate_ranks(&mut random), &mut random);
+        let token = fixture.cluster.commit_visibly(vec![prices]).await;
+        fixture.runner.read_plan.cut.join(&token);
+        if compare_with_scan(&fixture, MAIN_QUERY).await < SALE_COUNT as u64 / 30 {
+            break;
+        }
+    }
+    let summaries = fixture.summarize_partial_aggregates();
+    assert!(summaries.iter().any(|summary| summary.uses_file && summary.member_count >= 8));
+    for step in 0..12 {
+        cuts.push(fixture.runner.read_plan.cut.clone());
+        let mut mutations = generate_changes(&fixture, &mut random);
+        mutations.push(build_prices(&fixture, &generate_ranks(&mut random), &mut random));
+        let mut token = fixture.cluster.commit_visibly(mutations).await;
+        token.join(&fixture.runner.read_plan.cut);
+        for cut in [&token, cuts.choose(&mut random).unwrap(), &token] {
+            fixture.runner.read_plan.cut = cut.clone();
+            compare_with_scan(&fixture, MAIN_QUERY).await;
+            compare_with_scan(&fixture, &build_query(QUERIES[[1, 2, 4, 7][step % 4]], 2)).await;
+        }
+    }
     fixture.cluster.shutdown().await;
 }
 

@@ -14,7 +14,7 @@ use rumordb_workload::{Dataset, Item, REGIONS, SALES_START_MICROSECONDS, Sale, T
 
 use super::dashboards::{BASKET_KEY_RANGE, CATEGORY_LIMIT, Dashboard, PURCHASE_LIMIT};
 use super::model::{MICROSECONDS_PER_DAY, format_cents, format_day};
-use super::prices::count_editable_items;
+use super::prices::EditableItems;
 
 /// A row of an answer. Its order is that of the query, except for categories.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +40,7 @@ type Totals = HashMap<(Group, Option<usize>), Total>;
 pub struct DashboardModel {
     dataset: Dataset,
     items: Vec<Item>,
+    editable_items: EditableItems,
     totals: HashMap<Dashboard, Mutex<Totals>>,
     first_sale_ids: BTreeSet<i64>,
 }
@@ -55,6 +56,7 @@ impl DashboardModel {
         Self {
             dataset: *dataset,
             items: item_ranks.map(|rank| dataset.generate_item(rank)).collect(),
+            editable_items: EditableItems::new(dataset),
             first_sale_ids: first_sale_ids.collect(),
             totals: queries.into_iter().map(|query| (query, Mutex::default())).collect(),
         }
@@ -72,7 +74,7 @@ impl DashboardModel {
             as usize;
         let region = REGIONS[self.dataset.generate_store(store_id as u64 - 1).region_index];
         let editable_rank =
-            Some(item_rank as usize).filter(|&rank| rank < count_editable_items(&self.dataset));
+            Some(item_rank as usize).filter(|&rank| self.editable_items.find_index(rank).is_some());
         let add_to_group = |query, group| {
             let Some(totals) = self.totals.get::<Dashboard>(&query) else { return };
             let mut totals = totals.lock();
@@ -103,8 +105,11 @@ impl DashboardModel {
 
     /// Returns the rows of `query`, given the prices of the editable items.
     pub fn compute_answer(&self, query: Dashboard, edited_prices: &[i64]) -> Vec<Vec<String>> {
-        let get_price =
-            |rank: usize| *edited_prices.get(rank).unwrap_or(&self.items[rank].price_cents);
+        let get_price = |rank: usize| {
+            self.editable_items
+                .find_price(rank, edited_prices)
+                .unwrap_or(self.items[rank].price_cents)
+        };
         let mut groups = BTreeMap::<Group, Total>::new();
         for (&(group, rank), part) in self.totals[&query].lock().iter() {
             let increase = rank.map_or(0, |rank| get_price(rank) - self.items[rank].price_cents);

@@ -87,6 +87,9 @@ pub struct DriverArguments {
     /// The rate of updates to items.price.
     #[arg(long, default_value_t = 0.0)]
     price_updates_per_second: f64,
+    /// The share of those updates that change 8,000 ordinary items. The others change the 2,000 most popular.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    ordinary_price_percent: u8,
     /// Connects stores and analysts from one source address, which makes them one client.
     #[arg(long)]
     shared_address: bool,

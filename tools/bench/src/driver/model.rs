@@ -14,7 +14,7 @@ use rumordb_workload::{
     Dataset, FORMATS, Item, REGIONS, SALES_START_MICROSECONDS, STORE_COUNT, Sale, Store, Table,
 };
 
-use super::prices::count_editable_items;
+use super::prices::EditableItems;
 
 pub const MICROSECONDS_PER_DAY: i64 = 86_400 * 1_000_000;
 const MAIN_QUERY_NAME: &str = "revenue_by_region_week";
@@ -75,7 +75,7 @@ impl GroupTotals {
             let units = self.editable_units.entry(group).or_default();
             other_units
                 .into_iter()
-                .for_each(|(rank, count)| *units.entry(rank).or_default() += count);
+                .for_each(|(index, count)| *units.entry(index).or_default() += count);
         }
         self
     }
@@ -94,7 +94,7 @@ pub struct Model {
     is_main_query_only: bool,
     stores: Vec<Store>,
     items: Vec<Item>,
-    editable_item_count: usize,
+    editable_items: EditableItems,
     groups: GroupTotals,
     item_units: Vec<ItemUnits>,
     /// For each customer, the number of sales in each region.
@@ -115,7 +115,7 @@ impl Model {
                 .into_par_iter()
                 .map(|rank| dataset.generate_item(rank))
                 .collect(),
-            editable_item_count: count_editable_items(dataset),
+            editable_items: EditableItems::new(dataset),
             groups: GroupTotals::default(),
             item_units: item_ranks.map(|_| ItemUnits::default()).collect(),
             customer_sale_counts: (0..customer_count).map(|_| Default::default()).collect(),
@@ -140,10 +140,11 @@ impl Model {
             as usize;
         let week = day / 7;
         let (units, discount) = (sign * i64::from(sale.quantity), sign * sale.discount_cents);
+        let editable_index = self.editable_items.find_index(rank);
         let mut add_to_group = |group, deduction: i64| {
             groups.add_total(group, sign, units * item.price_cents - deduction);
-            if rank < self.editable_item_count {
-                *groups.editable_units.entry(group).or_default().entry(rank).or_default() += units;
+            if let Some(index) = editable_index {
+                *groups.editable_units.entry(group).or_default().entry(index).or_default() += units;
             }
         };
         add_to_group(Group::Revenue { region_index, week }, discount);
@@ -197,11 +198,13 @@ impl Model {
     }
 
     fn list_groups(&self, query_name: &str, edited_prices: &[i64], fee_cents: i64) -> Rows {
-        let increases = edited_prices.iter().zip(&self.items);
-        let increases = increases.map(|(cents, item)| cents - item.price_cents).collect_vec();
+        let compute_increase = |(index, cents): (usize, &i64)| {
+            cents - self.items[self.editable_items.get_rank(index)].price_cents
+        };
+        let increases = edited_prices.iter().enumerate().map(compute_increase).collect_vec();
         let sum_increases = |group| -> i64 {
             let units = self.groups.editable_units.get(&group).into_iter().flatten();
-            units.map(|(&rank, count)| count * increases.get(rank).unwrap_or(&0)).sum()
+            units.map(|(&index, count)| count * increases.get(index).unwrap_or(&0)).sum()
         };
         let format_row = |(&group, &Total { sale_count, cents })| {
             let mut row = match (query_name, group) {
@@ -247,8 +250,8 @@ impl Model {
         self.items.iter().zip(&self.item_units).enumerate().filter_map(
             move |(rank, (item, units))| {
                 let units = select_units(units).load(Relaxed);
-                (units > 0)
-                    .then(|| (item, units * edited_prices.get(rank).unwrap_or(&item.price_cents)))
+                let cents = self.editable_items.find_price(rank, edited_prices);
+                (units > 0).then(|| (item, units * cents.unwrap_or(item.price_cents)))
             },
         )
     }

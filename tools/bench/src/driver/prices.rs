@@ -1,8 +1,10 @@
-//! The price editor: clients that update the prices of the most popular items.
+//! The price editor: clients that update the prices of the most popular items, or of ordinary ones.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use rumordb_workload::{Dataset, Table};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
@@ -14,13 +16,56 @@ use super::record::Record;
 use super::{Run, Schedule};
 
 const CONNECTION_COUNT: u16 = 10;
+const POPULAR_ITEM_COUNT: usize = 2000;
+const ORDINARY_ITEM_COUNT: usize = 8000;
+const ITEMS_PER_READ: usize = 50;
 
-/// A commit, the rank of its item, and the new price.
+/// A commit, the index of its item among the editable ones, and the new price.
 type PriceUpdate = (CommitId, usize, i64);
 
-/// Returns the number of items, from rank 0 up, whose prices can change.
-pub fn count_editable_items(dataset: &Dataset) -> usize {
-    dataset.get_row_count(Table::Items).min(2000) as usize
+/// The items whose prices can change: first the most popular ones, and then ordinary ones, whose
+/// ranks are evenly spaced.
+#[derive(Clone, Copy)]
+pub struct EditableItems {
+    popular_count: usize,
+    ordinary_count: usize,
+    rank_step: usize,
+}
+
+impl EditableItems {
+    pub fn new(dataset: &Dataset) -> Self {
+        let item_count = dataset.get_row_count(Table::Items) as usize;
+        let popular_count = item_count.min(POPULAR_ITEM_COUNT);
+        let ordinary_count = ORDINARY_ITEM_COUNT.min(item_count - popular_count);
+        let rank_step = (item_count - popular_count).checked_div(ordinary_count).unwrap_or(1);
+        Self { popular_count, ordinary_count, rank_step }
+    }
+
+    pub fn get_rank(self, index: usize) -> usize {
+        let offset = index.checked_sub(self.popular_count);
+        offset.map_or(index, |offset| self.popular_count + offset * self.rank_step)
+    }
+
+    /// Returns the index of the item with `rank`, if it is editable.
+    pub fn find_index(self, rank: usize) -> Option<usize> {
+        let Some(distance) = rank.checked_sub(self.popular_count) else { return Some(rank) };
+        let offset = distance / self.rank_step;
+        (distance % self.rank_step == 0 && offset < self.ordinary_count)
+            .then_some(self.popular_count + offset)
+    }
+
+    /// Returns the price of the item with `rank` among the `edited_prices` of all editable items.
+    pub fn find_price(self, rank: usize, edited_prices: &[i64]) -> Option<i64> {
+        edited_prices.get(self.find_index(rank)?).copied()
+    }
+
+    /// Returns the index of the item that the update with `number` changes.
+    fn choose_index(self, number: usize, ordinary_percent: u8) -> usize {
+        match number % 100 < ordinary_percent.into() && self.ordinary_count > 0 {
+            true => self.popular_count + number % self.ordinary_count,
+            false => number % self.popular_count,
+        }
+    }
 }
 
 /// The prices of the editable items during one run.
@@ -38,9 +83,9 @@ pub fn compute_prices(records: &[Record], cut: &Cut) -> Vec<i64> {
     let histories = records.iter().map(|record| &record.prices);
     let first_history = histories.clone().find(|history| !history.initial_cents.is_empty());
     let mut prices = first_history.map_or(Vec::new(), |history| history.initial_cents.clone());
-    for (commit, rank, cents) in histories.flat_map(|history| &history.updates) {
+    for (commit, index, cents) in histories.flat_map(|history| &history.updates) {
         if commit.is_in_cut(cut) {
-            prices[*rank] = *cents;
+            prices[*index] = *cents;
         }
     }
     prices
@@ -66,16 +111,25 @@ impl PriceEditor {
                 .connect_client(ClientKind::PriceEditor, index)
         });
         let clients = try_join_all(clients).await?;
-        let prices = (0..count_editable_items(&run.dataset)).map(async |rank| {
-            let item_id = run.dataset.generate_item(rank as u64).item_id;
-            let sql = format!("SELECT price FROM items WHERE item_id = {item_id}");
-            let rows = query_text(&clients[rank % clients.len()], &sql).await?;
-            let cents = rows.concat().concat().replace('.', "").parse::<i64>();
-            cents.map_err(|_| {
+        let items = EditableItems::new(&run.dataset);
+        let get_item_id = |index| run.dataset.generate_item(items.get_rank(index) as u64).item_id;
+        let item_ids =
+            (0..items.popular_count + items.ordinary_count).map(get_item_id).collect_vec();
+        let reads = item_ids.chunks(ITEMS_PER_READ).zip(clients.iter().cycle());
+        let reads = reads.map(async |(item_ids, client)| {
+            let list = item_ids.iter().join(", ");
+            let sql = format!("SELECT item_id, price FROM items WHERE item_id IN ({list})");
+            query_text(client, &sql).await
+        });
+        let rows = try_join_all(reads.collect_vec()).await?.concat();
+        let prices: HashMap<_, _> = rows.iter().map(|row| (&row[0], &row[1])).collect();
+        let parse_price = |item_id: &i64| {
+            let price = prices.get(&item_id.to_string());
+            price.and_then(|price| price.replace('.', "").parse().ok()).ok_or_else(|| {
                 anyhow::anyhow!("items lacks item_id {item_id} of --seed {}", run.dataset.seed)
             })
-        });
-        let initial_cents = try_join_all(prices).await?;
+        };
+        let initial_cents = item_ids.iter().map(parse_price).try_collect()?;
         Ok(Self { run, clients, initial_cents })
     }
 
@@ -91,15 +145,17 @@ impl PriceEditor {
         schedule: Schedule,
     ) -> anyhow::Result<Vec<PriceUpdate>> {
         let (client, mut updates) = (&self.clients[client_index], Vec::new());
+        let items = EditableItems::new(&self.run.dataset);
         for (number, due_time) in
             schedule.iter_due_times(self.run.arguments.price_updates_per_second)
         {
-            let rank = number as usize % self.initial_cents.len();
-            if rank % self.clients.len() != client_index {
+            let index =
+                items.choose_index(number as usize, self.run.arguments.ordinary_price_percent);
+            if index % self.clients.len() != client_index {
                 continue;
             }
             sleep_until(due_time).await;
-            let item = self.run.dataset.generate_item(rank as u64);
+            let item = self.run.dataset.generate_item(items.get_rank(index) as u64);
             let cents = item.price_cents + 1 + (number % 97) as i64;
             let update = format!(
                 "UPDATE items SET price = {} WHERE item_id = {}",
@@ -107,7 +163,7 @@ impl PriceEditor {
                 item.item_id
             );
             client.batch_execute(&update).await?;
-            updates.push((show_setting(client, "rumordb.last_commit").await?, rank, cents));
+            updates.push((show_setting(client, "rumordb.last_commit").await?, index, cents));
         }
         Ok(updates)
     }
