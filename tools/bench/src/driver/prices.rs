@@ -156,7 +156,8 @@ impl PriceEditor {
             }
             sleep_until(due_time).await;
             let item = self.run.dataset.generate_item(items.get_rank(index) as u64);
-            let cents = item.price_cents + 1 + (number % 97) as i64;
+            // The price differs from the one that an earlier run has left.
+            let cents = item.price_cents + 1 + (self.initial_cents[index] + number as i64) % 97;
             let update = format!(
                 "UPDATE items SET price = {} WHERE item_id = {}",
                 format_cents(cents),
