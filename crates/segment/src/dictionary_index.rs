@@ -116,10 +116,11 @@ impl DictionaryIndex {
         let mut remembered = self.remembered_codes.lock();
         let mut new_hashes = hashes.to_vec();
         new_hashes.retain(|hash| !remembered.contains_key(hash));
-        if remembered.len() + new_hashes.len() > self.get_remembered_key_limit() {
-            remembered.clear();
-            new_hashes = hashes.to_vec();
-        }
+        // Arbitrary keys leave, so a set of changing keys just above the limit still mostly hits.
+        let excess_count =
+            (remembered.len() + new_hashes.len()).saturating_sub(self.get_remembered_key_limit());
+        let evicted = remembered.extract_if(|hash, _| hashes.binary_search(hash).is_err());
+        evicted.take(excess_count).for_each(drop);
         remembered.extend(
             self.read_codes(&new_hashes)?
                 .into_iter()

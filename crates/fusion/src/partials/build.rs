@@ -256,7 +256,8 @@ impl Builder {
         let (key_count, result_count) = (compiled.count_keys(), compiled.affine_results.len());
         let mut slopes = key_column
             .map(|column| SlopeCollector::new(column, min_row_count, key_count, result_count))
-            .transpose()?;
+            .transpose()?
+            .flatten();
         let mut collector = compiled.create_collector(scan.count_rows());
         let mut reader = VectorReader::new(scan);
         while let vector_indices @ [_, ..] = scan.claim_vectors() {

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use rumordb_kernels::{
     GroupKey, GroupTable, IntegerVector, filter_values, gather_values, map_values, pack_bits,
+    scatter_values,
 };
 use rumordb_segment::{Column, VECTOR_SIZE};
 use rumordb_types::SqlResult;
@@ -42,17 +43,17 @@ pub(super) struct SegmentSlopes {
 
 impl SlopeCollector {
     /// Returns a collector for the keys of `column` with at least `min_row_count` rows, and for a view
-    /// with `key_count` keys and `result_count` affine results.
+    /// with `key_count` keys and `result_count` affine results. Returns `None` for 2^32 or more slopes.
     pub fn new(
         column: &Column,
         min_row_count: u32,
         key_count: usize,
         result_count: usize,
-    ) -> SqlResult<Self> {
+    ) -> SqlResult<Option<Self>> {
         let (mut hashes, mut row_slots) = read_codes(column)?;
         // The element of each code is first its row count, and then its next slot.
         let mut next_slots = vec![0; hashes.len() + 1];
-        row_slots.iter().for_each(|&code| next_slots[code as usize] += 1);
+        scatter_values(&mut next_slots, &row_slots, &row_slots, |row_count, _| row_count + 1);
         let (mut slot_ends, mut slot_count) = (Vec::new(), 0);
         let (null_slot, code_slots) = next_slots.split_last_mut().expect("NULL has a code");
         *null_slot = NO_SLOT;
@@ -67,11 +68,20 @@ impl SlopeCollector {
         let has_all_keys = slot_ends.len() == hashes.len();
         hashes.truncate(slot_ends.len());
         hashes.shrink_to_fit();
-        for value in &mut row_slots {
-            let next_slot = &mut next_slots[*value as usize];
-            (*value, *next_slot) = (*next_slot, next_slot.saturating_add(1));
+        if u32::try_from(slot_count as usize * result_count).is_err() {
+            return Ok(None);
         }
-        Ok(Self {
+        let mut codes = [0; VECTOR_SIZE];
+        for slots in row_slots.chunks_mut(VECTOR_SIZE) {
+            let codes = &mut codes[..slots.len()];
+            codes.copy_from_slice(slots);
+            let mut slots = slots.iter_mut();
+            scatter_values(&mut next_slots, codes, codes, move |next_slot: u32, _| {
+                slots.next().into_iter().for_each(|slot| *slot = next_slot);
+                next_slot.saturating_add(1)
+            });
+        }
+        Ok(Some(Self {
             hashes,
             slot_ends,
             has_all_keys,
@@ -80,7 +90,7 @@ impl SlopeCollector {
             group_ids: vec![0; slot_count as usize],
             slopes: vec![0; slot_count as usize * result_count],
             result_count,
-        })
+        }))
     }
 
     /// Adds the `slopes` of `rows`, whose groups have `keys`. Fails if one exceeds 64 bits.
@@ -99,9 +109,8 @@ impl SlopeCollector {
         let select_key =
             |key: &GroupKey| key.replace_values(key.values.filter_values(&mask)).decode_values();
         let keys = keys.iter().map(select_key).collect_vec();
-        for (&slot, id) in slots.iter().zip(self.groups.assign_dense_ids(slots.len(), &keys)) {
-            self.group_ids[slot as usize] = id;
-        }
+        let ids = self.groups.assign_dense_ids(slots.len(), &keys);
+        scatter_values(&mut self.group_ids, &slots, &ids, |_, id| id);
         for (result_index, slopes) in slopes.iter().enumerate() {
             let mut slopes = slopes.filter_values(&mask);
             let is_too_wide = |slopes: &IntegerVector| {
@@ -113,14 +122,13 @@ impl SlopeCollector {
                     return Err(build_overflow_error());
                 }
             }
-            let get_index = |slot: u32| slot as usize * self.result_count + result_index;
-            for (&slot, &slope) in slots.iter().zip(&slopes.to_integers()) {
-                self.slopes[get_index(slot)] = slope;
-            }
+            let (result_count, offset) = (self.result_count as u32, result_index as u32);
+            let indices = map_values(&slots, move |slot| slot * result_count + offset);
+            scatter_values(&mut self.slopes, &indices, &slopes.to_integers(), |_, slope| slope);
             if let Some(nulls) = slopes.get_nulls() {
                 (!nulls.inner())
                     .set_indices()
-                    .for_each(|row| self.slopes[get_index(slots[row])] = 0);
+                    .for_each(|row| self.slopes[indices[row] as usize] = 0);
             }
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! price costs one read. The pages beyond a limit are in a cache file, and memory has only their first hashes.
 
 use std::borrow::Cow;
+use std::mem::{replace, take};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -66,8 +67,13 @@ pub(super) struct SlopeWriter {
     table: SlopeTable,
     storage: PageStorage,
     page: Page,
-    /// For each group, the index in `page` of its latest entry. It can be from an earlier key or page.
-    latest_entries: Vec<u32>,
+    /// The slopes of the current key in each group.
+    sums: Vec<i64>,
+    /// Whether the current key has an entry in each group.
+    has_entries: Vec<bool>,
+    /// The first `entry_count` are those groups. One more element lets a write precede its test.
+    entry_groups: Vec<u32>,
+    entry_count: usize,
     has_overflow: bool,
 }
 
@@ -215,11 +221,6 @@ impl Page {
         start as usize..self.entry_ends[key_index] as usize
     }
 
-    /// Returns the number of entries of the finished keys.
-    fn count_finished_entries(&self) -> usize {
-        self.entry_ends.last().map_or(0, |&end| end as usize)
-    }
-
     /// A slope is stored as its lower 32 bits, and as what their sign extension lacks, which is usually 0.
     fn encode_page(&mut self) -> Vec<u8> {
         let count_entries = |key_index| self.get_entries(key_index).len() as u32;
@@ -273,7 +274,10 @@ impl SlopeWriter {
             table: SlopeTable { covered_hashes, result_count, pages: Vec::new(), byte_count },
             storage,
             page: Page::default(),
-            latest_entries: vec![0; group_count],
+            sums: vec![0; group_count * result_count],
+            has_entries: vec![false; group_count],
+            entry_groups: vec![0; group_count + 1],
+            entry_count: 0,
             has_overflow: false,
         }
     }
@@ -282,36 +286,59 @@ impl SlopeWriter {
     /// with those of the first of them.
     #[inline]
     pub fn add_entries(&mut self, group_indices: impl Iterator<Item = u32>, slopes: &[i64]) {
-        let (page, result_count) = (&mut self.page, self.table.result_count);
-        let first_entry = page.count_finished_entries();
-        for (index, group_index) in group_indices.enumerate() {
-            let slopes = &slopes[index * result_count..][..result_count];
-            let latest_entry = &mut self.latest_entries[group_index as usize];
-            let entry = *latest_entry as usize;
-            if entry >= first_entry && page.group_indices.get(entry) == Some(&group_index) {
-                for (sum, &slope) in page.slopes[entry * result_count..].iter_mut().zip(slopes) {
-                    let has_overflow;
-                    (*sum, has_overflow) = sum.overflowing_add(slope);
-                    self.has_overflow |= has_overflow;
-                }
-            } else {
-                *latest_entry = page.group_indices.len() as u32;
-                page.group_indices.push(group_index);
-                // Most views have one affine result, for which a call of `memcpy` costs more.
-                slopes.iter().for_each(|&slope| page.slopes.push(slope));
+        // Most views have one affine result, for which the inner loop then disappears.
+        match self.table.result_count {
+            1 => self.add_slopes(group_indices, slopes, 1),
+            result_count => self.add_slopes(group_indices, slopes, result_count),
+        }
+    }
+
+    #[inline(always)]
+    fn add_slopes(
+        &mut self,
+        group_indices: impl Iterator<Item = u32>,
+        slopes: &[i64],
+        result_count: usize,
+    ) {
+        let (mut entry_count, mut has_overflow) = (self.entry_count, false);
+        let (sums, has_entries) = (&mut self.sums[..], &mut self.has_entries[..]);
+        let entry_groups = &mut self.entry_groups[..];
+        for (group_index, slopes) in group_indices.zip(slopes.chunks_exact(result_count)) {
+            entry_groups[entry_count] = group_index;
+            entry_count += usize::from(!replace(&mut has_entries[group_index as usize], true));
+            let sums = &mut sums[group_index as usize * result_count..][..result_count];
+            for (sum, &slope) in sums.iter_mut().zip(slopes) {
+                let (result, overflows) = sum.overflowing_add(slope);
+                (*sum, has_overflow) = (result, has_overflow | overflows);
             }
         }
+        (self.entry_count, self.has_overflow) = (entry_count, self.has_overflow | has_overflow);
     }
 
     /// Ends the current key, which has `hash`. Returns whether that has completed a page.
     #[inline]
     pub fn finish_key(&mut self, hash: u64) -> SqlResult<bool> {
-        let entry_count = self.page.group_indices.len();
-        if entry_count > self.page.count_finished_entries() {
-            self.page.hashes.push(hash);
-            self.page.entry_ends.push(entry_count as u32);
+        let (page, result_count) = (&mut self.page, self.table.result_count);
+        let groups = &self.entry_groups[..take(&mut self.entry_count)];
+        if groups.is_empty() {
+            return Ok(false);
         }
-        let is_full = self.page.hashes.len() >= PAGE_KEY_COUNT || entry_count >= PAGE_ENTRY_COUNT;
+        page.group_indices.extend(groups.iter().map(|&group| {
+            self.has_entries[group as usize] = false;
+            group
+        }));
+        if result_count == 1 {
+            page.slopes.extend(groups.iter().map(|&group| take(&mut self.sums[group as usize])));
+        } else {
+            for &group in groups {
+                let sums = &mut self.sums[group as usize * result_count..][..result_count];
+                page.slopes.extend(sums.iter_mut().map(take));
+            }
+        }
+        let entry_count = page.group_indices.len();
+        page.hashes.push(hash);
+        page.entry_ends.push(entry_count as u32);
+        let is_full = page.hashes.len() >= PAGE_KEY_COUNT || entry_count >= PAGE_ENTRY_COUNT;
         if is_full {
             self.write_page()?;
         }
