@@ -82,7 +82,10 @@ def main() -> None:
         with local_cluster.start_cluster(cluster_directory, arguments.nodes, memory_option):
             for shard_index in range(arguments.shard_count):
                 command = [DRIVER, "generate", scale_option, str(data_directory)]
-                command += [f"--shard-count={arguments.shard_count}", f"--shard-index={shard_index}"]
+                command += [
+                    f"--shard-count={arguments.shard_count}",
+                    f"--shard-index={shard_index}",
+                ]
                 subprocess.run(command, check=True, stdout=sys.stderr)
                 for table in TABLE_NAMES:
                     local_cluster.load_table(data_directory, cluster_directory, table)
