@@ -378,9 +378,19 @@ impl Replication {
     /// Waits until the queries of every reachable node include `cut`, without a token. Fails with
     /// SQLSTATE 58R01 after `timeout`.
     pub async fn wait_until_visible(&self, cut: &Cut, timeout: Duration) -> SqlResult<()> {
-        self.send_request(Request::WaitUntilVisible { vector: cut.vector.clone(), timeout })
-            .await
-            .map(drop)
+        // The protocol keeps a request until its timeout, also if the caller has been cancelled.
+        const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+        let mut remaining_time = timeout;
+        loop {
+            let timeout = remaining_time.min(MAX_REQUEST_TIMEOUT);
+            remaining_time -= timeout;
+            let request = Request::WaitUntilVisible { vector: cut.vector.clone(), timeout };
+            match self.send_request(request).await {
+                Err(error)
+                    if error.state == SqlState::DATA_UNAVAILABLE && !remaining_time.is_zero() => {}
+                result => return result.map(drop),
+            }
+        }
     }
 
     /// Asks all members to confirm a frontier at which hidden data may be destroyed (I9).

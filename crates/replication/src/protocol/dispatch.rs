@@ -535,7 +535,9 @@ impl Protocol {
                 self.disk_check.handle_reply(context, sender, is_established, held, void_commits);
             }
             Message::VisibilityRequest { id, vector, gossip } => {
-                gossiper.merge_state(context, sender, &gossip);
+                if let Some(gossip) = gossip {
+                    gossiper.merge_state(context, sender, &gossip);
+                }
                 self.visibility.add_request(context, sender, id, vector);
             }
             Message::VisibilityReply { id } => self.visibility.handle_reply(sender, id),

@@ -108,8 +108,8 @@ pub enum Message {
         /// The last void commits in each replica of the sender that has any.
         void_commits: BTreeMap<PartitionId, VersionVector>,
     },
-    /// Asks for a reply once the receiver's queries include `vector`.
-    VisibilityRequest { id: u64, vector: VersionVector, gossip: Gossip },
+    /// Asks for a reply once the receiver's queries include `vector`. A repeated request has no `gossip`.
+    VisibilityRequest { id: u64, vector: VersionVector, gossip: Option<Gossip> },
     /// The sender's queries include the vector.
     VisibilityReply { id: u64 },
     /// A message about clients without a token.
@@ -252,8 +252,8 @@ impl Message {
             | Self::PartialFrontier { gossip, .. }
             | Self::ChainReply { gossip, .. }
             | Self::DeferralReply { gossip, .. }
-            | Self::VisibilityRequest { gossip, .. }
             | Self::InventoryReply { gossip, .. } => Some(gossip),
+            Self::VisibilityRequest { gossip, .. } => gossip.as_ref(),
             _ => None,
         }
     }

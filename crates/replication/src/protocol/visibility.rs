@@ -3,6 +3,9 @@
 //! Once the local frontier covers the vector, the node sends that frontier to all others. Each
 //! replies when its own queries include the vector and its replicas hold it, so that its catalog
 //! does too. A node whose replicas are far behind replies without them after a short time.
+//!
+//! Repeated requests omit the frontier, and have a limited rate. Encoding it for hundreds of lagging nodes
+//! twice a second would leave a slow node no time to apply the commits that they wait for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +17,11 @@ use super::frontier::Frontier;
 use super::message::Gossip;
 use super::{Message, RequestId, Response};
 
-const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// It is shorter than [`REQUEST_EXPIRY`].
+const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(3);
+/// The time until the next round for each request of a round.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(10);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request that its sender has not repeated for this long is forgotten.
@@ -31,7 +38,8 @@ struct Waiter {
     request: RequestId,
     vector: VersionVector,
     unanswered_nodes: BTreeSet<NodeId>,
-    send_time: Duration,
+    /// The time of the next round, or `None` before the first.
+    send_time: Option<Duration>,
     deadline: Duration,
 }
 
@@ -55,8 +63,7 @@ impl Visibility {
     ) {
         let unanswered_nodes = context.topology.list_nodes().collect();
         let deadline = context.now.saturating_add(timeout);
-        let waiter =
-            Waiter { request, vector, unanswered_nodes, send_time: Duration::ZERO, deadline };
+        let waiter = Waiter { request, vector, unanswered_nodes, send_time: None, deadline };
         self.waiters.insert(context.generate_id(), waiter);
     }
 
@@ -125,10 +132,15 @@ impl Waiter {
             );
             return true;
         }
-        if gossip.frontier.covers(&self.vector) && context.is_due(self.send_time) {
-            self.send_time = context.start_timer(RESEND_INTERVAL);
+        if gossip.frontier.covers(&self.vector)
+            && self.send_time.is_none_or(|time| context.is_due(time))
+        {
+            let gossip = self.send_time.is_none().then_some(gossip);
+            let interval = (INTERVAL_PER_REQUEST * nodes.len() as u32)
+                .clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL);
+            self.send_time = Some(context.start_timer(interval));
             for node in nodes {
-                let (vector, gossip) = (self.vector.clone(), gossip.clone());
+                let (vector, gossip) = (self.vector.clone(), gossip.cloned());
                 context
                     .send_control_message(node, Message::VisibilityRequest { id, vector, gossip });
             }

@@ -1,12 +1,16 @@
 //! Small instances of `rumordb-simulator scaling` and `rumordb-simulator region-cut`.
 
+use rumordb_replication::protocol::Request;
 use rumordb_simulator::client_burst::{ClientBurstOptions, simulate_client_burst};
 use rumordb_simulator::history::BASKET;
 use rumordb_simulator::region_cut::simulate_region_cut;
 use rumordb_simulator::scaling::{StoreBehavior, measure_scaling};
-use rumordb_types::NodeId;
+use rumordb_types::{Cut, NodeId};
 
-use crate::support::{FIRST, MILLISECOND, SECOND, start_with_failure_detector, wait_until_visible};
+use crate::support::{
+    FIRST, MILLISECOND, SECOND, list_other_nodes, start_cluster, start_with_failure_detector,
+    wait_until_visible,
+};
 
 #[test]
 fn a_cut_off_region_keeps_working_and_reconciles_cheaply() {
@@ -100,4 +104,30 @@ fn routers_merge_the_announcements_and_lease_renewals_of_a_large_cluster() {
             && routed.max_announcement_time < 400 * MILLISECOND,
         "{routed:?} {direct:?}"
     );
+}
+
+#[test]
+fn repeated_visibility_requests_omit_the_frontier() {
+    let [without_wait, with_wait] = [false, true].map(|is_waiting| {
+        let (mut cluster, mut history) = start_cluster(48, 3);
+        let nodes = cluster.list_nodes();
+        history.run_writes(&mut cluster, &nodes, BASKET, (100 * MILLISECOND, SECOND));
+        let vector =
+            history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap().token.vector;
+        wait_until_visible(&mut cluster, &nodes, &vector, 5 * SECOND);
+        for node in list_other_nodes(&cluster, &[FIRST]) {
+            cluster.pause_node(node, 5 * SECOND);
+        }
+        if is_waiting {
+            cluster.send_request(FIRST, Request::WaitUntilVisible { vector, timeout: 10 * SECOND });
+        }
+        cluster.run_for(100 * MILLISECOND);
+        cluster.traffic = Default::default();
+        cluster.run_for(SECOND);
+        cluster.traffic
+    });
+    let request_count = with_wait.message_count - without_wait.message_count;
+    assert!(request_count >= 47, "{request_count} requests");
+    let request_size = (with_wait.byte_count - without_wait.byte_count) / request_count;
+    assert!(request_size < 100, "{request_size} bytes");
 }
