@@ -58,3 +58,4 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [A write by key waited 30 s for a commit that was lost with a disk](write-waits-for-a-lost-commit.md)
 - [One old label made a region's blocks stale](old-label-at-a-relay.md)
 - [Restarts during a long region cut cost quadratic time](restarts-during-a-long-cut.md)
+- [Waits for visibility occupied the nodes that they waited for](visibility-requests-on-300-machines.md)
