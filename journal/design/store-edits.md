@@ -53,7 +53,20 @@ That does not hold once a transaction can move to an earlier position. The model
 
 The model now computes the order in which each transaction has read the others. It also has short histories on one key, because it compares counts, and false conflicts can outnumber a missing one.
 At seed 1313, a transaction's own increment displaced the hidden writer before its `SET`, so a commit can now count as hidden from itself.
-The rule needs a first copy. It misses a write that a pending edit hides if the gateway then rejects that edit, or if its commit becomes void while a later one survives.
+
+## Writes that a rejected edit hides
+
+That rule needs a first copy. It missed a write that a pending edit hides if the gateway then rejects that edit, or if its commit becomes void while a later one survives. The model excluded both cases.
+A first attempt to reproduce it failed, because the store must receive changes while its entry does not arrive. A proxy that drops only large requests does that.
+
+| option | result |
+| --- | --- |
+| The local copy marks a key whose confirmed row changes under a pending overwrite | Not built. A reload has no earlier row to compare with, the mark must be durable, and a commit would read it from disk at its transaction's cut. A mark for the whole key also lists the other columns. |
+| The gateway remembers the keys of rejected transactions | Not built. The next gateway does not have them, and a void commit is not rejected. |
+| **A stamp names the pending overwrite from which the transaction has read each column** | Chosen. It does not depend on what the cluster has changed, so the outbox restores it, and a commit reads only a snapshot of a map in memory. |
+
+If the overwrite applies, it is the column's writer, and nothing more is listed. Otherwise the next overwrite lists the cluster's value, also if that has never changed: only the rejected transaction had read it.
+The mark has the overwrite's sequence, because that can also hide an earlier write of another till. The map has one entry of two integers for each overwritten value, and none for an increment.
 
 ## Erasure
 

@@ -3,6 +3,8 @@
 //! A store's transaction applies at its first copy. A reader whose cut lacks that copy can have the
 //! transaction at a later position: as a second copy, or at its store on top of the local copy. There it
 //! can hide each write that follows the first copy, so that reader has not seen such a write.
+//!
+//! A transaction that is rejected or void has no first copy. [`Stamp::pending_overwrites`] covers that case.
 
 use rumordb_types::{CommitId, Stamp, StoreBoot};
 use serde::{Deserialize, Serialize};

@@ -399,7 +399,8 @@ impl KeyState {
                 losers.retain(|&writer| !has_seen_value(commit, &self.stamps, writer));
                 for column in schema.columns.iter().map(|column| column.id) {
                     losers.extend(self.get_writers(column).iter().filter(|&&writer| {
-                        follows_earlier_read(writer, commit, (schema, &row), Some(column))
+                        is_hidden_at_store(commit, &self.stamps, column, writer)
+                            || follows_earlier_read(writer, commit, (schema, &row), Some(column))
                     }));
                 }
                 let is_seen = |&resend: &CommitId| {
@@ -467,12 +468,13 @@ impl KeyState {
                 }
                 if let Some(stamps) = &mut self.stamps {
                     stamps.add_writer(commit, writers);
-                    stamps.merge_writers(commit.id, writers);
+                    stamps.merge_writers(commit.id, assignment.column, writers);
                 }
             } else {
                 self.stamps.iter_mut().for_each(|stamps| stamps.add_writer(commit, &[]));
                 writers.retain(|&writer| {
                     !has_seen_value(commit, &self.stamps, writer)
+                        || is_hidden_at_store(commit, &self.stamps, assignment.column, writer)
                         || follows_earlier_read(
                             writer,
                             commit,
@@ -594,6 +596,16 @@ fn has_seen_value(
 ) -> bool {
     has_seen(commit, stamps, writer)
         && !stamps.as_ref().is_some_and(|stamps| stamps.is_hidden(commit, writer))
+}
+
+/// Returns whether that operation has read `column` from a pending overwrite that has hidden `writer`.
+fn is_hidden_at_store(
+    commit: &CommitHeader,
+    stamps: &Option<Box<KeyStamps>>,
+    column: ColumnId,
+    writer: CommitId,
+) -> bool {
+    stamps.as_ref().is_some_and(|stamps| stamps.is_hidden_at_store(commit.id, column, writer))
 }
 
 pub(crate) fn list_values(row: &Row) -> ColumnValues {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rumordb_types::{CommitId, Stamp, StoreBoot, TableSchema, Value};
+use rumordb_types::{ColumnId, CommitId, Stamp, StoreBoot, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::hidden_writes::HiddenWrites;
@@ -78,6 +78,19 @@ impl KeyStamps {
         self.hidden_writes.is_hidden(commit, stamp, writer)
     }
 
+    /// Returns whether the next operation of `commit` has read `column` from a pending overwrite that has
+    /// hidden `writer`. That overwrite has then not applied, or precedes `writer`.
+    pub fn is_hidden_at_store(&self, commit: CommitId, column: ColumnId, writer: CommitId) -> bool {
+        let Some(CurrentStamp { stamp, .. }) = self.get_current(commit) else { return false };
+        let overwrite = stamp.pending_overwrites.iter().find(|(other, _)| *other == column);
+        overwrite.is_some_and(|&(_, start_sequence)| {
+            let is_seen = |&(boot, sequence): &(StoreBoot, u64)| {
+                sequence >= start_sequence && stamp.has_seen_transaction(boot, sequence)
+            };
+            writer != commit && !self.commits.get(&writer).is_some_and(is_seen)
+        })
+    }
+
     /// Returns whether the next operation of `commit` belongs to a second copy of its transaction.
     pub fn is_repeated(&self, commit: CommitId) -> bool {
         self.get_current(commit).is_some_and(|current| current.is_repeated)
@@ -93,14 +106,15 @@ impl KeyStamps {
         self.compare_transactions(commit, other, Stamp::follows_transaction)
     }
 
-    /// Replaces the store's earlier commits of the same origin among the `writers` of a column by `commit`, whose next operation
+    /// Replaces the store's earlier commits of the same origin among the `writers` of `column` by `commit`, whose next operation
     /// increments it. Otherwise they would displace a write that the store has not seen. The last one stays if
     /// that operation has not seen it.
-    pub fn merge_writers(&self, commit: CommitId, writers: &mut Vec<CommitId>) {
+    pub fn merge_writers(&self, commit: CommitId, column: ColumnId, writers: &mut Vec<CommitId>) {
         let is_own = |writer: CommitId| {
             writer != commit
                 && writer.origin == commit.origin
                 && self.follows_at_store(commit, writer)
+                && !self.is_hidden_at_store(commit, column, writer)
         };
         let own_writers = writers.iter().copied().filter(|&writer| is_own(writer));
         let last = own_writers.max_by_key(|writer| self.commits[writer].1);

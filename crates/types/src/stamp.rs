@@ -32,6 +32,9 @@ pub struct Stamp {
     pub earlier_boots: Vec<(i64, u64)>,
     /// If present, an update applies only to a row that has the store's id in this column.
     pub store_column: Option<ColumnId>,
+    /// The columns of the key whose values the transaction has read from an overwrite outside its read cut,
+    /// each with that overwrite's sequence. It has seen only the store's writes of them from that sequence on.
+    pub pending_overwrites: Vec<(ColumnId, u64)>,
 }
 
 /// Names a table whose rows in the commit no other session writes, so that its updates there have seen all

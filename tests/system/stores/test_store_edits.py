@@ -104,6 +104,48 @@ def test_increments_do_not_hide_an_unseen_value(start_cluster, add_store):
     assert kind == "concurrent_update" and "497" in lost_values
 
 
+@pytest.mark.parametrize("event", ["changes", "reload", "restart"])
+@pytest.mark.parametrize(
+    ("first_edit", "second_edit"),
+    [
+        ("UPDATE stock SET label = 'first'", "UPDATE stock SET label = 'second'"),
+        ("UPDATE stock SET label = 'first'", "DELETE FROM stock"),
+        ("DELETE FROM stock", None),
+    ],
+    ids=["update", "delete", "upsert"],
+)
+def test_value_that_a_rejected_edit_has_hidden_is_listed(
+    start_cluster, add_store, first_edit, second_edit, event
+):
+    cluster, store, office, till = start_editing_shop(start_cluster, add_store)
+    store.links[0].drops_large_requests = True
+    with till.transaction():
+        till.execute(f"{first_edit} WHERE item_id = 1")
+        till.execute("INSERT INTO sales VALUES (1, 17, 1, 1, %s)", (os.urandom(4000).hex(),))
+    office.execute("UPDATE stock SET label = 'office' WHERE store_id = 17 AND item_id < 3")
+    if event == "reload":
+        office.execute("ALTER TABLE stock ADD note text")
+        wait_for_rows(till, "SELECT count(note) FROM local.stock", [(0,)])
+    wait_for_rows(till, "SELECT item_id FROM local.stock WHERE label = 'office'", [(2,)])
+    store.set_links()
+    if event == "restart":
+        store.kill()
+        till = store.start()
+    upsert = """INSERT INTO stock VALUES (17, 1, 5, 'second')
+        ON CONFLICT (store_id, item_id) DO UPDATE SET label = 'second'"""
+    till.execute(f"{second_edit} WHERE item_id = 1" if second_edit else upsert)
+    till.execute("UPDATE stock SET label = 'seen' WHERE item_id = 2")
+    cluster.run_statements("REVOKE INSERT ON sales FROM store_17")
+    store.set_links(0)
+    wait_until_complete(office)
+
+    assert fetch_rows(office, REJECTIONS) == [("42501", False)]
+    query = """SELECT primary_key::jsonb ->> 'item_id', lost_values::jsonb ->> 'label'
+        FROM system.conflicts ORDER BY 2"""
+    # An upsert that has found no row at the store also loses the quantity that it has inserted there.
+    assert fetch_rows(office, query) == [("1", "office")] + [("1", None)] * (second_edit is None)
+
+
 def test_lost_update_between_two_tills_is_a_conflict(start_cluster, add_store):
     _, store, office, till = start_editing_shop(start_cluster, add_store)
     store.set_links()

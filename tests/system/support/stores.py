@@ -44,6 +44,8 @@ class Link:
         self.is_up, self.drops_responses = True, False
         # While this is an event, the link sets it at the next large request, and then drops all responses.
         self.large_request = None
+        # While this is true, only the connection with the store's changes makes progress after a large entry.
+        self.drops_large_requests = False
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
@@ -68,7 +70,10 @@ class Link:
     def copy_bytes(self, source, target, is_request):
         with suppress(OSError):
             while data := source.recv(1 << 16):
-                if is_request and self.large_request and len(data) > 2000:
+                is_large_request = is_request and len(data) > 2000
+                if is_large_request and self.drops_large_requests:
+                    continue
+                if is_large_request and self.large_request:
                     self.drops_responses = True
                     self.large_request.set()
                 if is_request or not self.drops_responses:
@@ -84,7 +89,8 @@ class Link:
                 with suppress(OSError), self.sockets.pop() as connection:
                     connection.shutdown(socket.SHUT_RDWR)
             if is_up:
-                self.drops_responses, self.large_request = False, None
+                self.drops_responses = self.drops_large_requests = False
+                self.large_request = None
 
     def close(self):
         self.set_state(False)

@@ -28,6 +28,8 @@ struct Scenario {
     /// Whether a commit can lack earlier entries of its boot, as if those were void.
     has_gaps: bool,
     has_erasures: bool,
+    /// Whether the gateways reject some transactions of stores.
+    has_rejections: bool,
     /// Whether the history is short and mostly overwrites one value, and stores often get a new cut. In the others,
     /// the false conflicts of a key outnumber a missing one.
     has_contention: bool,
@@ -40,6 +42,8 @@ struct Transaction {
     /// The earlier transactions of its store that it has read.
     local_reads: BTreeSet<usize>,
     read_cut: VersionVector,
+    /// Whether each of its copies has only a receipt.
+    is_rejected: bool,
 }
 
 #[derive(Clone, Default)]
@@ -115,6 +119,7 @@ impl History {
                         operations,
                         local_reads,
                         read_cut,
+                        is_rejected: false,
                     });
                     history.add_commit(gateway, vec![history.transactions.len() - 1], 0, random);
                 }
@@ -179,12 +184,14 @@ impl History {
             read_sequence,
             earlier_boots,
             store_column: None,
+            pending_overwrites: Vec::new(),
         };
         self.transactions.push(Transaction {
             stamp: Some(stamp),
             operations: self.generate_operations(scenario, random),
             local_reads: store.outbox[..read_sequence as usize].iter().copied().collect(),
             read_cut: store.cut.clone(),
+            is_rejected: scenario.has_rejections && random.random_ratio(1, 4),
         });
         store.outbox.push(self.transactions.len() - 1);
     }
@@ -232,16 +239,18 @@ impl History {
         random: &mut StdRng,
     ) {
         let mut operations = Vec::new();
-        for Transaction { stamp, operations: writes, .. } in
-            transactions.iter().map(|&index| &self.transactions[index])
-        {
+        for index in transactions.iter().filter(|&&index| !self.transactions[index].is_rejected) {
+            let transaction @ Transaction { stamp, operations: writes, .. } =
+                &self.transactions[*index];
             if let Some(stamp) = stamp {
-                let stamp = Arc::new(Stamp { replicated_sequence, ..stamp.clone() });
+                let build_stamp = |key: Vec<Value>| {
+                    let pending_overwrites = self.list_pending_overwrites(transaction, &key[0]);
+                    let stamp = Stamp { replicated_sequence, pending_overwrites, ..stamp.clone() };
+                    Operation::Stamp { key, stamp: stamp.into() }
+                };
                 let keys =
                     writes.iter().map(|write| write.iter_key(&self.schema).cloned().collect_vec());
-                operations.extend(
-                    keys.unique().map(|key| Operation::Stamp { key, stamp: stamp.clone() }),
-                );
+                operations.extend(keys.unique().map(build_stamp));
             }
             operations.extend_from_slice(writes);
         }
@@ -252,8 +261,8 @@ impl History {
         let timestamp = held.map(|held| held.commit.timestamp.0).max().unwrap_or(0)
             + random.random_range(1..3 * SECOND);
         let id = (gateway + 1, view.get_sequence(OriginId(gateway + 1)) + 1);
-        let commit =
-            build_commit(id, timestamp, read_cut, vec![build_mutation(&self.schema, operations)]);
+        let mutation = (!operations.is_empty()).then(|| build_mutation(&self.schema, operations));
+        let commit = build_commit(id, timestamp, read_cut, mutation.into_iter().collect());
         let closure = view.clone();
         view.advance_origin(commit.id.origin, commit.id.sequence);
         self.commits.push(ModelCommit { commit, closure, transactions });
@@ -270,17 +279,10 @@ impl History {
         commits.sorted_by_key(|held| (held.commit.timestamp, held.commit.id))
     }
 
-    /// Returns whether `reader` has read an `applied` transaction after `writer` that replaces `column` of the row `id`
-    /// without having read `writer`. `reader` has read the first copies in its cut, and then the other transactions of its store.
-    fn is_hidden(
-        &self,
-        reader: &Transaction,
-        writer: usize,
-        (id, column): (i64, usize),
-        applied: &BTreeSet<usize>,
-    ) -> bool {
-        let replaces_column = |operation: &Operation| {
-            operation.iter_key(&self.schema).eq([&Value::Integer(id)])
+    /// Returns whether `transaction` deletes the row `id`, or sets its `column`.
+    fn replaces_column(&self, transaction: &Transaction, id: &Value, column: usize) -> bool {
+        transaction.operations.iter().any(|operation| {
+            operation.iter_key(&self.schema).eq([id])
                 && match operation {
                     Operation::Update { assignments, .. } => {
                         assignments[0].column == self.schema.columns[column].id
@@ -288,7 +290,24 @@ impl History {
                     }
                     _ => matches!(operation, Operation::Delete { .. }),
                 }
-        };
+        })
+    }
+
+    /// Returns what the local copy that `reader` has read records for the row `id`.
+    fn list_pending_overwrites(&self, reader: &Transaction, id: &Value) -> Vec<(ColumnId, u64)> {
+        let pending =
+            reader.local_reads.iter().filter(|&&index| !self.has_copy(&reader.read_cut, index));
+        let pending = pending.map(|&index| &self.transactions[index]).collect_vec();
+        let columns = self.schema.columns.iter().enumerate().filter_map(|(index, column)| {
+            let last = pending.iter().rfind(|other| self.replaces_column(other, id, index))?;
+            Some((column.id, last.stamp.as_ref()?.sequence))
+        });
+        columns.collect()
+    }
+
+    /// Returns whether `reader` has read a transaction after `writer` that replaces `column` of the row `id`
+    /// without having read `writer`. `reader` has read the first copies in its cut, and then the other transactions of its store.
+    fn is_hidden(&self, reader: &Transaction, writer: usize, (id, column): (i64, usize)) -> bool {
         // Only a gap puts a transaction after a later one of its store.
         let precedes_writer = |other: &Transaction| {
             let stamps = self.transactions[writer].stamp.as_ref().zip(other.stamp.as_ref());
@@ -296,13 +315,17 @@ impl History {
                 .is_some_and(|(stamp, other)| stamp.follows_transaction(other.boot, other.sequence))
         };
         let copies = self.list_commits(&reader.read_cut).flat_map(|held| &held.transactions);
-        let read_order = copies.chain(&reader.local_reads).unique();
+        let is_read = |&&index: &&usize| {
+            !self.transactions[index].is_rejected || !self.has_copy(&reader.read_cut, index)
+        };
+        let read_order = copies.chain(&reader.local_reads).unique().filter(is_read);
         let later = read_order.skip_while(|&&index| index != writer).skip(1);
         later
-            .filter(|index| applied.contains(index))
             .map(|&index| &self.transactions[index])
             .filter(|other| !other.local_reads.contains(&writer))
-            .any(|other| !precedes_writer(other) && other.operations.iter().any(replaces_column))
+            .any(|other| {
+                !precedes_writer(other) && self.replaces_column(other, &Value::Integer(id), column)
+            })
     }
 
     fn replay_model(&self, cut: &VersionVector) -> Outcome {
@@ -311,7 +334,7 @@ impl History {
         let mut writers = BTreeMap::<(i64, usize), Vec<usize>>::new();
         for held in self.list_commits(cut) {
             for &index in &held.transactions {
-                if !applied.insert(index) {
+                if self.transactions[index].is_rejected || !applied.insert(index) {
                     continue;
                 }
                 let transaction = &self.transactions[index];
@@ -319,7 +342,7 @@ impl History {
                     !held.transactions.contains(&writer)
                         && (!transaction.local_reads.contains(&writer)
                             && !self.has_copy(&transaction.read_cut, writer)
-                            || self.is_hidden(transaction, writer, cell, &applied))
+                            || self.is_hidden(transaction, writer, cell))
                 };
                 for operation in &transaction.operations {
                     let Some(&Value::Integer(id)) = operation.iter_key(&self.schema).next() else {
@@ -463,6 +486,7 @@ const CONCURRENT_STORES: Scenario = Scenario {
     has_concurrency: true,
     has_gaps: false,
     has_erasures: false,
+    has_rejections: false,
     has_contention: false,
 };
 
@@ -480,6 +504,14 @@ fn transaction_that_follows_later_ones_applies() {
 fn write_that_a_later_copy_has_hidden_is_listed() {
     run_scenario(Scenario { store_count: 1, has_contention: true, ..CONCURRENT_STORES });
     run_scenario(Scenario { has_contention: true, ..CONCURRENT_STORES });
+}
+
+#[test]
+fn write_that_a_rejected_or_void_transaction_has_hidden_is_listed() {
+    let scenario = Scenario { store_count: 1, has_contention: true, ..CONCURRENT_STORES };
+    run_scenario(Scenario { has_rejections: true, ..scenario });
+    run_scenario(Scenario { has_gaps: true, ..scenario });
+    run_scenario(Scenario { has_rejections: true, has_gaps: true, ..CONCURRENT_STORES });
 }
 
 #[test]
@@ -504,6 +536,7 @@ fn deletion_erases_each_copy_of_the_writes_of_its_store() {
             read_sequence: sequence - 1,
             earlier_boots: Vec::new(),
             store_column: None,
+            pending_overwrites: Vec::new(),
         });
         let operations = vec![Operation::Stamp { key: key.clone(), stamp }, operation.clone()];
         let mutations = vec![build_mutation(&schema, operations)];
@@ -555,6 +588,7 @@ fn hidden_write_that_an_increment_has_displaced_is_listed() {
             read_sequence: sequence - 1,
             earlier_boots: Vec::new(),
             store_column: None,
+            pending_overwrites: Vec::new(),
         }),
     };
     // Each has its id, the last commit of origin 1 that it has read, and its operations.

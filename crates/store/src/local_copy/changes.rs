@@ -10,7 +10,7 @@ use rumordb_types::{Mutation, MutationBody, Operation, SqlResult, TableSchema};
 
 use super::keys::{KeyState, Row, TableKeys, extract_key};
 use super::operations::{PendingOperation, iter_operations};
-use super::{CopyState, LocalCopy};
+use super::{CopyState, LocalCopy, PendingOverwrites};
 use crate::message::{FeedPosition, RowChange};
 use crate::run_blocking;
 use crate::transaction::Transaction;
@@ -92,21 +92,23 @@ impl LocalCopy {
         if has_changed_row {
             self.read_cut = Some(position.cut.clone());
         }
-        let state = CopyState {
+        let mut state = CopyState {
             cut: Some(position.cut),
             covered_sequence: new_sequence,
             ..self.current.clone()
         };
+        state.overwrites.remove_covered(new_sequence);
         self.write_states(&[&state]).await.map(|()| self.current = state)
     }
 
     /// Applies the entries after `start_sequence` to the tables of `state`, which can have some of their
-    /// operations already. Returns the last sequence.
+    /// operations already. Returns the last sequence, and the overwrites of `state` with theirs.
     pub(super) async fn apply_outbox(
         &mut self,
         state: &CopyState,
         start_sequence: u64,
-    ) -> SqlResult<u64> {
+    ) -> SqlResult<(u64, PendingOverwrites)> {
+        let mut overwrites = state.overwrites.clone();
         let (mut sequence, end_sequence) = (start_sequence, self.outbox.get_last_sequence());
         let local_tables = self.list_local_tables(state)?;
         let mut operations = local_tables.iter().map(|_| Vec::new()).collect_vec();
@@ -114,14 +116,20 @@ impl LocalCopy {
             let transactions;
             (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
             for operation in iter_operations(&state.tables, &local_tables, &transactions) {
-                let index = operation.table_index;
+                let (index, (sequence, _)) = (operation.table_index, operation.position);
+                overwrites.add_operation(
+                    &local_tables[index].schema,
+                    sequence,
+                    &operation.operation,
+                );
                 operations[index].push(operation);
                 if operations[index].len() == OPERATIONS_PER_COMMIT {
                     self.commit_operations(state, &local_tables, &mut operations).await?;
                 }
             }
         }
-        self.commit_operations(state, &local_tables, &mut operations).await.map(|()| sequence)
+        self.commit_operations(state, &local_tables, &mut operations).await?;
+        Ok((sequence, overwrites))
     }
 
     /// Applies and removes the operations of each of the `local_tables` of `state`.

@@ -11,6 +11,7 @@
 mod changes;
 mod keys;
 mod operations;
+mod overwrites;
 mod reload;
 
 use std::collections::HashMap;
@@ -27,6 +28,7 @@ use rumordb_replication::{CommitRequest, Replication};
 use rumordb_types::{CommitId, Cut, Mutation, PartitionId, SqlError, SqlResult, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::overwrites::PendingOverwrites;
 use crate::message::{
     ChangeRequest, PublishedTable, append_checksum, encode_value, hash_tables, verify_checksum,
 };
@@ -78,6 +80,9 @@ struct CopyState {
     covered_sequence: u64,
     /// A local commit that the state presumes. A damaged log can have lost it.
     last_commit: Option<CommitId>,
+    /// Those of the applied entries after `covered_sequence`.
+    #[serde(skip)]
+    overwrites: PendingOverwrites,
 }
 
 impl LocalCopy {
@@ -169,6 +174,7 @@ impl LocalCopy {
                 .take(MAX_EARLIER_BOOT_COUNT)
                 .copied()
                 .collect(),
+            overwrites: self.current.overwrites.clone(),
         };
         Ok((cut, position))
     }
@@ -176,7 +182,8 @@ impl LocalCopy {
     async fn apply_new_entries(&mut self) -> SqlResult<()> {
         if self.applied_sequence < self.outbox.get_last_sequence() {
             let (state, start_sequence) = (self.current.clone(), self.applied_sequence);
-            self.applied_sequence = self.apply_outbox(&state, start_sequence).await?;
+            (self.applied_sequence, self.current.overwrites) =
+                self.apply_outbox(&state, start_sequence).await?;
         }
         Ok(())
     }

@@ -64,7 +64,9 @@ impl LocalCopy {
     pub async fn finish_reload(&mut self, position: FeedPosition) -> SqlResult<()> {
         let covered_sequence = self.outbox.find_covered_sequence(&position.sequences);
         self.staged.covered_sequence = covered_sequence;
-        let applied_sequence = self.apply_outbox(&self.staged.clone(), covered_sequence).await?;
+        let (applied_sequence, overwrites) =
+            self.apply_outbox(&self.staged.clone(), covered_sequence).await?;
+        self.staged.overwrites = overwrites;
         (self.staged.cut, self.staged.load_time) = (Some(position.cut), Some(Utc::now()));
         self.publish_staging_tables().await?;
         self.applied_sequence = applied_sequence;

@@ -16,6 +16,7 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::edit::{Bounds, ColumnEdit, TextAction};
+use crate::local_copy::PendingOverwrites;
 use crate::message::{BootId, PublishedTable, append_checksum, encode_value, verify_checksum};
 
 /// The format of a transaction that only inserts.
@@ -46,6 +47,9 @@ pub struct ReadPosition {
     pub sequence: u64,
     /// The last boots that had entries when this one started, each with its last sequence.
     pub earlier_boots: Vec<(BootId, u64)>,
+    /// An entry has only those of its edited rows, in [`WrittenRow::pending_overwrites`].
+    #[serde(skip)]
+    pub(crate) overwrites: PendingOverwrites,
 }
 
 /// Operations of one kind on one table.
@@ -107,6 +111,9 @@ pub struct WrittenRow<'a> {
     pub edits: Vec<ColumnEdit<&'a str>>,
     /// What an upsert has done in the local copy.
     pub branch: UpsertBranch,
+    /// For an edit, the index of each column whose value came from a pending entry's overwrite, and that
+    /// entry's sequence.
+    pub pending_overwrites: Vec<(usize, u64)>,
 }
 
 impl WriteKind {
@@ -146,7 +153,8 @@ impl Transaction {
         self.check_size()
     }
 
-    /// Does the same for `operations` on the local copy of `table`, which has `schema`.
+    /// Does the same for `operations` on the local copy of `table`, which has `schema`. They have
+    /// read `read_position`, so that must be set.
     pub fn add_operations(
         &mut self,
         table: &PublishedTable,
@@ -156,9 +164,15 @@ impl Transaction {
         let have_equal_variants = |left: &Operation, right: &Operation| {
             std::mem::discriminant(left) == std::mem::discriminant(right)
         };
+        let overwrites = self.read_position.overwrites.clone();
         for run in operations.chunk_by(have_equal_variants) {
             let write = self.start_write(table, classify_operation(&run[0])?);
-            run.iter().for_each(|operation| write.append_operation(table, schema, operation));
+            for operation in run {
+                write.append_operation(table, schema, operation);
+                if write.kind != WriteKind::Insert {
+                    write.rows.extend(encode_value(&overwrites.list_columns(schema, operation)));
+                }
+            }
         }
         self.check_size()
     }
@@ -289,10 +303,18 @@ impl Write {
     fn take_row<'a>(&self, rest: &mut &'a [u8]) -> Option<WrittenRow<'a>> {
         let columns = 0..self.target.columns.len().max(1);
         let values = columns.clone().map(|_| take_value(rest)).collect::<Option<_>>()?;
-        let mut row = WrittenRow { values, edits: Vec::new(), branch: UpsertBranch::Insert };
+        let mut row = WrittenRow {
+            values,
+            edits: Vec::new(),
+            branch: UpsertBranch::Insert,
+            pending_overwrites: Vec::new(),
+        };
         if self.kind.has_assignments() {
             row.edits = columns.map(|_| take_value(rest)).collect::<Option<_>>()?;
             row.branch = take_value(rest)?;
+        }
+        if self.kind != WriteKind::Insert {
+            row.pending_overwrites = take_value(rest)?;
         }
         Some(row)
     }

@@ -4,14 +4,14 @@
 //! operations on a key of such a table follow a [`Stamp`]. A table that the store can only insert into has
 //! none, because equal inserts count once anyway.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_catalog::CatalogTable;
 use rumordb_store::transaction::{Write, WriteKind, WriteTarget, WrittenRow, parse_value};
 use rumordb_transaction::{RowReservation, apply_operation};
-use rumordb_types::{Assignment, Operation, SqlError, SqlResult, SqlState, Stamp, Value};
+use rumordb_types::{Assignment, ColumnId, Operation, SqlError, SqlResult, SqlState, Stamp, Value};
 
 use super::commit_groups::Entry;
 use super::publication::{Filter, LOOKUP_TIMEOUT, list_published_columns};
@@ -41,42 +41,49 @@ pub(super) fn build_operations(
 ) -> SqlResult<HashMap<usize, Vec<Operation>>> {
     let mut tables = HashMap::<_, Vec<_>>::new();
     for (sequence, transaction) in entries {
+        // By table and key: the index of the key's stamp among the operations of its table.
+        let mut stamp_indices = HashMap::new();
         for write in &transaction.writes {
             let Some(converter) = converters.get_mut(&write.target) else { continue };
             let key_sources = converter.find_key_sources(write)?;
-            let operations =
-                write.iter_rows().map(|row| converter.convert_row(write.kind, &key_sources, &row));
-            let operations: Vec<_> = operations.try_collect()?;
             let stamp = Arc::new(Stamp {
                 sequence: *sequence,
                 read_sequence: transaction.read_position.sequence,
                 ..converter.stamp.clone()
             });
-            let output = tables.entry(converter.resolution.table_index).or_default();
-            output.push((stamp, converter.table.clone(), operations));
-        }
-    }
-    Ok(tables.into_iter().map(|(index, writes)| (index, add_stamps(writes))).collect())
-}
-
-/// Concatenates the operations of `writes`. Each key gets the stamp of a transaction once.
-fn add_stamps(writes: Vec<(Arc<Stamp>, Arc<CatalogTable>, Vec<Operation>)>) -> Vec<Operation> {
-    let (mut output, mut stamped_keys, mut sequence) = (Vec::new(), HashSet::new(), 0);
-    for (stamp, table, operations) in writes {
-        if std::mem::replace(&mut sequence, stamp.sequence) != stamp.sequence {
-            stamped_keys = HashSet::new();
-        }
-        for key in operations.iter().map(|operation| extract_key(&table, operation)) {
-            if stamped_keys.insert(key.clone()) {
-                output.push(Operation::Stamp { key, stamp: stamp.clone() });
+            let (table_index, mut operations) = (converter.resolution.table_index, Vec::new());
+            let output = tables.entry(table_index).or_default();
+            for row in write.iter_rows() {
+                let operation = converter.convert_row(write.kind, &key_sources, &row)?;
+                let key = extract_key(&converter.table, &operation);
+                let index = *stamp_indices.entry((table_index, key.clone())).or_insert_with(|| {
+                    output.push(Operation::Stamp { key, stamp: stamp.clone() });
+                    output.len() - 1
+                });
+                // All edits of a key in one transaction have read the same state of the local copy.
+                if !row.pending_overwrites.is_empty()
+                    && let Operation::Stamp { stamp, .. } = &mut output[index]
+                {
+                    Arc::make_mut(stamp).pending_overwrites = converter.convert_overwrites(&row);
+                }
+                operations.push(operation);
             }
+            output.extend(operations);
         }
-        output.extend(operations);
     }
-    output
+    Ok(tables)
 }
 
 impl TargetConverter {
+    /// Returns the pending overwrites of `written` without those of dropped columns.
+    fn convert_overwrites(&self, written: &WrittenRow) -> Vec<(ColumnId, u64)> {
+        let overwrites = self.resolution.columns.iter().filter_map(|&(source, index)| {
+            let found = written.pending_overwrites.iter().find(|(other, _)| *other == source);
+            found.map(|&(_, sequence)| (self.table.schema.columns[index].id, sequence))
+        });
+        overwrites.collect()
+    }
+
     /// Returns the index in the target of each column of the primary key. Fails if an edit has another key.
     fn find_key_sources(&self, write: &Write) -> SqlResult<Vec<usize>> {
         let (columns, primary_key) = (&self.resolution.columns, &self.table.schema.primary_key);

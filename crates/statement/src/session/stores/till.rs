@@ -162,9 +162,9 @@ impl Session {
         };
         let (shared_store, byte_count) =
             (store.clone(), mutations.iter().map(measure_mutation).sum());
-        let convert = move || build_transaction(&shared_store, mutations);
-        let mut transaction = self.node.run_conversion(byte_count, convert).await?;
-        transaction.read_position = read_position.unwrap_or_default();
+        let convert =
+            move || build_transaction(&shared_store, mutations, read_position.unwrap_or_default());
+        let transaction = self.node.run_conversion(byte_count, convert).await?;
         store.commit_transaction(transaction).await
     }
 
@@ -186,8 +186,12 @@ impl Session {
     }
 }
 
-fn build_transaction(store: &Store, mutations: Vec<Mutation>) -> SqlResult<Transaction> {
-    let mut transaction = Transaction::default();
+fn build_transaction(
+    store: &Store,
+    mutations: Vec<Mutation>,
+    read_position: ReadPosition,
+) -> SqlResult<Transaction> {
+    let mut transaction = Transaction { writes: Vec::new(), read_position };
     for Mutation { schema, body } in mutations {
         let table = store.find_published_table(schema.id);
         let table =

@@ -209,6 +209,7 @@ impl Validator {
             read_sequence: 0,
             earlier_boots: self.earlier_boots.clone(),
             store_column: published.store_column.map(|column| published.columns[column].0),
+            pending_overwrites: Vec::new(),
         };
         let build_converter = move || {
             let rows = batches.iter().map(|batch| read_rows(batch.columns())).flatten_ok();

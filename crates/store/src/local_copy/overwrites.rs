@@ -1,0 +1,68 @@
+//! The values of the local copy that come from a pending overwrite.
+//!
+//! Such an overwrite hides each change of the cluster, although the copy's cut has that change. It lists the
+//! change as a conflict when it applies, but it can be rejected or become void. So each later edit of the
+//! value names the overwrite, and counts as having seen only the store's transactions from that one on.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use imbl::OrdMap;
+use rumordb_types::{ColumnId, Operation, TableSchema};
+
+/// The last pending sequence that has overwritten a value, by the hash of its table, key and column.
+/// A clone is a cheap snapshot. The outbox restores the map after a restart.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PendingOverwrites(OrdMap<u64, u64>);
+
+impl PendingOverwrites {
+    /// Adds `operation` of the entry with `sequence`, on the local table with `schema`.
+    pub(super) fn add_operation(
+        &mut self,
+        schema: &TableSchema,
+        sequence: u64,
+        operation: &Operation,
+    ) {
+        let mut add_column = |column| self.0.insert(hash_cell(schema, operation, column), sequence);
+        match operation {
+            Operation::Delete { .. } => _ = add_column(None),
+            Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
+                for assignment in assignments.iter().filter(|found| !found.action.is_increment()) {
+                    add_column(Some(assignment.column));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes the overwrites of the entries up to `covered_sequence`.
+    pub(super) fn remove_covered(&mut self, covered_sequence: u64) {
+        for (cell, &sequence) in &self.0.clone() {
+            if sequence <= covered_sequence {
+                self.0.remove(cell);
+            }
+        }
+    }
+
+    /// Returns the index in `schema` of each column of the row of `operation` that has a pending overwrite,
+    /// with the last sequence of one.
+    pub(crate) fn list_columns(
+        &self,
+        schema: &TableSchema,
+        operation: &Operation,
+    ) -> Vec<(usize, u64)> {
+        let find_sequence = |column| self.0.get(&hash_cell(schema, operation, column)).copied();
+        let (deletion, columns) = (find_sequence(None), schema.columns.iter().enumerate());
+        let columns = columns.filter_map(|(index, column)| {
+            Some((index, find_sequence(Some(column.id)).max(deletion)?))
+        });
+        columns.collect()
+    }
+}
+
+/// Identifies `column` of the row of `operation`. `None` stands for all columns.
+fn hash_cell(schema: &TableSchema, operation: &Operation, column: Option<ColumnId>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (schema.id, column).hash(&mut hasher);
+    operation.iter_key(schema).for_each(|value| value.hash(&mut hasher));
+    hasher.finish()
+}
