@@ -74,6 +74,25 @@ The price is that such a store forwards nothing while any node is down. It keeps
 An old or empty disk cannot be detected: its files are consistent. It would need a confirmed frontier at every start, so that no restarted store could forward while
 a node is down. The manual states that limit instead.
 
+## Failover to a gateway that lacks a grant
+
+A gateway cannot tell a `GRANT` or an `ALTER PUBLICATION` that it has missed from one that was never made, so a cut-off gateway rejected valid transactions.
+
+| option | result |
+| --- | --- |
+| A rejection waits for all nodes, as for an unknown column | Not built. One failed node and one row outside the filter would hold back all later sales of the store. |
+| It waits for all nodes that are not suspended | Not built. A cluster of three suspends no node, and neither does any cluster while a region is cut off. |
+| Each entry holds the cut of its definitions | Not built. That takes kilobytes for each sale on 300 nodes. |
+| **It waits for a majority, and for the cut of the store's copy** | Chosen. The first batch of a connection has that cut. A majority can still reject what needs a grant of the minority that the copy does not have. |
+
+The receipts of a gateway without a majority also revoke no privilege at the store, which would otherwise refuse its tills' commits.
+
+## Failover from a cut-off gateway
+
+The cut of the local copy then has commits that no other gateway can read, if only the receipts. The copy stalled until the heal. A gateway now answers such a request with a reload.
+Without a lower bound, a store that moves *to* a cut-off gateway would lose newer prices in the same way. So the reload must include the copy's last cut that was replicated.
+Reading the changes since that cut would avoid the reload, but the store has no record of the rows that it must undo.
+
 ## Changes
 
 `rumordb.changes` subtracts two snapshots that are built from the same segments. The alternative was to list the keys with operations in only one cut and to look

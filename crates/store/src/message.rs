@@ -67,6 +67,9 @@ pub struct Batch {
     /// In the first batch of a connection, the [`Receipt::replicated_cut`] of the entries that the
     /// connection does not send. All its commits depend on this cut.
     pub predecessor_cut: Option<String>,
+    /// In the first batch of a connection, the cut of the local copy. It has the definitions that the store
+    /// knows, so a gateway that lacks it rejects no entry.
+    pub copy_cut: Option<String>,
 }
 
 /// The response to a [`Batch`].
@@ -81,6 +84,8 @@ pub struct Receipt {
     pub replicated_cut: Option<String>,
     /// What the privileges of the store allow.
     pub writable_tables: WritableTables,
+    /// Whether the gateway reaches no majority of the nodes, so that `writable_tables` revokes nothing.
+    pub may_lack_grants: bool,
 }
 
 /// The names of published tables, each with a kind of write that the store may forward to it.
@@ -93,6 +98,9 @@ pub struct ChangeRequest {
     pub tables_hash: u64,
     /// Its cut, or `None` to request a reload.
     pub cut: Option<String>,
+    /// Its last cut that is known to be replicated. A gateway that is cut off from `cut` starts a reload
+    /// that includes this one.
+    pub replicated_cut: Option<String>,
     /// A cut that holds the entries that have left the outbox. The cut of a reload includes it.
     pub released_cut: Option<String>,
     /// The boots that can have entries in the outbox.

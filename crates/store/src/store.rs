@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
 use crate::local_copy::{LocalCopy, TableRegistry};
-use crate::message::{PublishedTable, WritableTables};
+use crate::message::{PublishedTable, Receipt, WritableTables};
 use crate::transaction::{ReadPosition, Transaction};
 use crate::{Outbox, run_blocking};
 
@@ -40,6 +40,8 @@ struct LinkState {
     forward_error: Option<String>,
     feed_error: Option<String>,
     copy_update_time: Option<DateTime<Utc>>,
+    /// The cut of the local copy, which forwarding reads without waiting for a change of that copy.
+    copy_cut: Option<String>,
 }
 
 /// The row of `system.outbox`.
@@ -70,6 +72,7 @@ impl Store {
         let link = LinkState {
             replicated_sequence: outbox.get_released_sequence(),
             replicated_cut: outbox.get_released_cut(),
+            copy_cut: copy.get_cut(),
             ..LinkState::default()
         };
         Ok(Arc::new(Self {
@@ -136,13 +139,12 @@ impl Store {
         (link.replicated_sequence, link.replicated_cut.clone())
     }
 
-    pub(crate) fn record_receipt(
-        &self,
-        address: &str,
-        replicated_sequence: u64,
-        replicated_cut: Option<String>,
-        writable_tables: WritableTables,
-    ) {
+    pub(crate) fn get_copy_cut(&self) -> Option<String> {
+        self.link.borrow().copy_cut.clone()
+    }
+
+    pub(crate) fn record_receipt(&self, address: &str, receipt: Receipt) {
+        let Receipt { replicated_sequence, replicated_cut, writable_tables, .. } = receipt;
         self.link.send_modify(|link| {
             if link.gateway.replace(address.into()).is_none() {
                 tracing::info!(gateway = address, "forwarding the outbox");
@@ -152,7 +154,12 @@ impl Store {
                 (link.replicated_sequence, link.replicated_cut) =
                     (replicated_sequence, replicated_cut);
             }
-            (link.writable_tables, link.forward_error) = (Some(writable_tables), None);
+            match (&mut link.writable_tables, receipt.may_lack_grants) {
+                (known, false) => *known = Some(writable_tables),
+                (Some(known), true) => known.extend(writable_tables),
+                (None, true) => {}
+            }
+            link.forward_error = None;
         });
     }
 
@@ -167,10 +174,16 @@ impl Store {
 
     /// Removes the entries that neither the cluster nor the updated local copy needs any longer.
     pub(crate) async fn record_feed_step(&self) -> SqlResult<()> {
+        let copy = self.local_copy.lock().await;
+        let (cut, covered_sequence) = (copy.get_cut(), copy.get_covered_sequence());
+        drop(copy);
         self.link.send_modify(|link| {
             (link.copy_update_time, link.feed_error) = (Some(Utc::now()), None);
+            // A reload can drop definitions, which the entries need until a gateway takes them.
+            if link.gateway.is_some() && cut.is_some() {
+                link.copy_cut = cut;
+            }
         });
-        let covered_sequence = self.local_copy.lock().await.get_covered_sequence();
         self.release_entries(covered_sequence).await
     }
 

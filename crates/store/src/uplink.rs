@@ -12,7 +12,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::time::{sleep, sleep_until};
 
 use crate::connection::{GatewayConfig, GatewayConnection};
-use crate::message::{Request, Response, build_message_error};
+use crate::message::{Receipt, Request, Response, build_message_error};
 use crate::{Store, run_blocking};
 
 /// The time between two batches of a store without a backlog.
@@ -65,11 +65,12 @@ impl Store {
         replication_timeout: &mut Duration,
     ) -> SqlResult<Infallible> {
         let (mut sent_sequence, mut predecessor_cut) = self.get_replicated_position();
+        let mut copy_cut = self.get_copy_cut();
         let (mut applied, mut progress_time) = ((0, 0), Instant::now());
         loop {
             let (start_time, outbox) = (tokio::time::Instant::now(), self.outbox.clone());
             let mut batch = run_blocking(move || outbox.read_batch(sent_sequence, applied)).await?;
-            batch.predecessor_cut = predecessor_cut.take();
+            (batch.predecessor_cut, batch.copy_cut) = (predecessor_cut.take(), copy_cut.take());
             let (boot_id, mut end_sequence, mut is_last) =
                 (batch.boot_id, batch.end_sequence, batch.is_last);
             let last_sequence = batch.entries.last().map_or(0, |(sequence, _)| *sequence);
@@ -86,12 +87,7 @@ impl Store {
                 (*replication_timeout, progress_time) = (MIN_REPLICATION_TIMEOUT, Instant::now());
             }
             (sent_sequence, applied) = (end_sequence, (boot_id, receipt.applied_sequence));
-            self.record_receipt(
-                address,
-                replicated_sequence,
-                receipt.replicated_cut,
-                receipt.writable_tables,
-            );
+            self.record_receipt(address, Receipt { replicated_sequence, ..receipt });
             if is_last && progress_time.elapsed() > *replication_timeout {
                 let message = format!("no batch was replicated within {replication_timeout:?}");
                 *replication_timeout = MAX_REPLICATION_TIMEOUT.min(*replication_timeout * 2);

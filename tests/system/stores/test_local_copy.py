@@ -4,12 +4,14 @@ import shutil
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
-from support.connections import capture_error, connect_with_token, poll_until
-from support.network_faults import partition_cluster
+from support.connections import capture_error, connect_with_token
+from support.network_faults import heal_cluster, partition_cluster
 from support.stores import (
     SHOP_SETUP,
+    count_problems,
     insert_sales,
     list_sale_ids,
+    start_editing_shop,
     start_shop,
     start_store,
     wait_for_rows,
@@ -173,16 +175,44 @@ def test_store_without_its_copy_still_sells(start_cluster, add_store, fault):
     wait_for_rows(office, "SELECT count(*) FROM sales", [(2,)])
 
 
-@pytest.mark.xfail(reason="the copy's cut is unreadable at the other gateways", strict=True)
 def test_copy_follows_a_connected_gateway_after_an_isolated_one(start_cluster, add_store):
-    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
+    cluster, store, _, till = start_editing_shop(start_cluster, add_store, node_count=3)
     office, isolated = (connect_with_token(cluster, index) for index in (0, 2))
     store.set_links(2)
     wait_for_rows(till, "SELECT gateway FROM system.outbox", [(store.links[2].address,)])
     partition_cluster(cluster, [2], isolated, office)
     isolated.execute("INSERT INTO items VALUES (3, 1)")
     wait_for_rows(till, "SELECT count(*) FROM local.items", [(3,)])
+    till.execute("INSERT INTO sales VALUES (1, 17, 1)")
+    wait_for_rows(isolated, "SELECT count(*) FROM sales", [(1,)])
     store.set_links(0, 1)
     office.execute("UPDATE items SET price = 9 WHERE item_id = 1")
     query = "SELECT price FROM local.items WHERE item_id = 1"
-    assert poll_until(lambda: fetch_value(till, query), 9, 20) == 9
+    wait_for_rows(till, query, [(9,)])
+    assert list_sale_ids(till, "local.sales") == [1]
+    till.execute("UPDATE stock SET quantity = 7 WHERE item_id = 1")
+    insert_sales(till, [2])
+    store.wait_until_forwarded()
+    wait_for_rows(office, "SELECT count(*) FROM sales", [(2,)])
+    heal_cluster(cluster, isolated, office)
+    wait_for_rows(till, "SELECT count(*) FROM local.items", [(3,)])
+    assert list_sale_ids(till, "local.sales") == [1, 2]
+    assert count_problems(office) == (0, 0)
+
+
+def test_copy_keeps_its_replicated_rows_at_an_isolated_gateway(start_cluster, add_store):
+    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
+    office, isolated = (connect_with_token(cluster, index) for index in (0, 2))
+    store.set_links(0)
+    partition_cluster(cluster, [2], isolated, office)
+    office.execute("UPDATE items SET price = 9 WHERE item_id = 1")
+    query = "SELECT price FROM local.items WHERE item_id = 1"
+    wait_for_rows(till, query, [(9,)])
+    # The next rounds tell the store that this cut is replicated.
+    for price in range(11, 14):
+        office.execute("UPDATE items SET price = %s WHERE item_id = 2", (price,))
+        wait_for_rows(till, "SELECT price FROM local.items WHERE item_id = 2", [(price,)])
+    store.set_links(2)
+    has_error = "SELECT error LIKE 'cannot update the local copy%' FROM system.outbox"
+    wait_for_rows(till, has_error, [(True,)])
+    assert fetch_value(till, query) == 9

@@ -13,6 +13,7 @@ import psycopg
 import pytest
 from support.cluster import fetch_rows, fetch_value, run_rumordb, wait_until
 from support.connections import capture_error, connect_with_token
+from support.network_faults import partition_cluster
 from support.node_states import count_nodes
 from support.stores import (
     SHOP_SETUP,
@@ -248,18 +249,7 @@ def test_failover_to_an_isolated_gateway_leaves_no_gap(start_cluster, add_store,
     wait_for_rows(office, "SELECT count(*) FROM sales", [(4,)])
 
 
-@pytest.mark.parametrize(
-    "granted_tables",
-    [
-        "sales",
-        pytest.param(
-            "payments",
-            marks=pytest.mark.xfail(
-                strict=True, reason="a gateway cannot tell a missed GRANT from a REVOKE"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("granted_tables", ["sales", "payments"])
 def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, granted_tables):
     cluster, store, _, till = start_shop(
         start_cluster, add_store, node_count=3, tables=granted_tables
@@ -285,13 +275,86 @@ def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, grante
 
     def has_gateway_answered():
         error = fetch_value(till, "SELECT error FROM system.outbox") or ""
-        return "unknown column" in error or count_problems(office) != (0, 0)
+        return "which are needed because a transaction" in error or count_problems(office) != (0, 0)
 
     wait_until(has_gateway_answered, TIMEOUT_SECONDS)
     assert count_problems(office) == (0, 0)
     cluster.heal_partition()
     wait_for_rows(office, "SELECT sale_id, tip FROM sales", [(1, 5)])
     assert count_problems(office) == (0, 0)
+
+
+@pytest.mark.parametrize("gateways", [(1, 0), (0, 1)], ids=["to_minority", "to_majority"])
+@pytest.mark.parametrize(
+    ("restriction", "permission"),
+    [
+        ("REVOKE INSERT ON sales FROM store_17", "GRANT INSERT ON sales TO store_17"),
+        (
+            "ALTER PUBLICATION shop SET TABLE sales WHERE (item_id > 1), items",
+            "ALTER PUBLICATION shop SET TABLE sales, items",
+        ),
+    ],
+    ids=["grant", "publication"],
+)
+def test_gateway_that_lacks_a_permission_rejects_nothing(
+    start_cluster, add_store, restriction, permission, gateways
+):
+    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
+    cluster.run_statements(restriction)
+    connections = [connect_with_token(cluster, index) for index in (0, 1)]
+    informed, outdated = (connections[index] for index in gateways)
+    store.set_links(gateways[0])
+    wait_until_complete(outdated)
+    partition_cluster(cluster, [0], *connections)
+    informed.execute(permission)
+    informed.execute("INSERT INTO items VALUES (3, 1)")
+    wait_for_rows(till, "SELECT count(*) FROM local.items", [(3,)])
+    store.kill()
+    store.set_links()
+    till = store.start()
+    insert_sales(till, [1])
+    # All links lead to one gateway, so that no other's error replaces its error in system.outbox.
+    for link in store.links:
+        link.target_address = store.links[gateways[1]].target_address
+    store.set_links(0, 1, 2)
+
+    def has_gateway_answered():
+        error = fetch_value(till, "SELECT error FROM system.outbox") or ""
+        return "would be rejected" in error or count_problems(outdated) != (0, 0)
+
+    wait_until(has_gateway_answered, TIMEOUT_SECONDS)
+    assert count_problems(outdated) == (0, 0)
+    cluster.heal_partition()
+    wait_for_rows(outdated, "SELECT sale_id FROM sales", [(1,)])
+    assert count_problems(outdated) == (0, 0)
+
+
+def test_isolated_gateway_revokes_no_privilege(start_cluster, add_store):
+    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3, tables="payments")
+    isolated, office = (connect_with_token(cluster, index) for index in (0, 1))
+    store.set_links(1)
+    partition_cluster(cluster, [0], isolated, office)
+    wait_until(lambda: count_nodes(cluster, 0, "down") == 2, TIMEOUT_SECONDS)
+    office.execute("GRANT INSERT ON sales TO store_17")
+    wait_until_complete(office)
+    store.set_links(0)
+    wait_for_rows(till, "SELECT gateway FROM system.outbox", [(store.links[0].address,)])
+    insert_sales(till, [1])
+    store.set_links(1)
+    wait_for_rows(office, "SELECT sale_id FROM sales", [(1,)])
+
+
+def test_rejection_delays_nothing_while_one_node_is_down(start_cluster, add_store):
+    cluster, store, _, till = start_shop(start_cluster, add_store, node_count=3)
+    store.set_links()
+    till.execute("INSERT INTO payments VALUES (1, 17, 5)")
+    insert_sales(till, [1])
+    cluster.run_statements("REVOKE INSERT ON payments FROM store_17")
+    cluster.kill_nodes(2)
+    store.set_links(0, 1)
+    office = connect_with_token(cluster, 0)
+    wait_for_rows(office, "SELECT sale_id FROM sales", [(1,)])
+    assert count_problems(office) == (0, 1)
 
 
 def sell_until_stopped(store, till_index, stop):

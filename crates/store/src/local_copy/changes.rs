@@ -46,6 +46,7 @@ impl LocalCopy {
     ) -> SqlResult<()> {
         if position.is_start_replicated {
             self.read_cut.clone_from(&self.current.cut);
+            self.current.replicated_cut.clone_from(&self.current.cut);
         }
         let old_sequence = self.current.covered_sequence;
         let new_sequence = old_sequence.max(self.outbox.find_covered_sequence(&position.sequences));

@@ -77,6 +77,8 @@ struct CopyState {
     load_time: Option<DateTime<Utc>>,
     /// The cut of the cluster that the rows have, unless it is unknown.
     cut: Option<String>,
+    /// The last value of `cut` that a gateway has reported as replicated.
+    replicated_cut: Option<String>,
     covered_sequence: u64,
     /// A local commit that the state presumes. A damaged log can have lost it.
     last_commit: Option<CommitId>,
@@ -141,12 +143,18 @@ impl LocalCopy {
         self.current.covered_sequence
     }
 
+    /// Returns the cut of the cluster that the rows have, unless it is unknown.
+    pub fn get_cut(&self) -> Option<String> {
+        self.current.cut.clone()
+    }
+
     pub fn build_change_request(&self) -> ChangeRequest {
         let is_recent = |time: DateTime<Utc>| (Utc::now() - time).abs() < RELOAD_INTERVAL;
         let tables: Vec<_> = self.current.tables.iter().map(|table| (**table).clone()).collect();
         ChangeRequest {
             tables_hash: hash_tables(&tables),
             cut: self.current.cut.clone().filter(|_| self.current.load_time.is_some_and(is_recent)),
+            replicated_cut: self.current.replicated_cut.clone(),
             released_cut: self.outbox.get_released_cut(),
             boot_ids: self.outbox.list_boot_ids(),
         }

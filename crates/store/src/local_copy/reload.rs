@@ -67,6 +67,7 @@ impl LocalCopy {
         let (applied_sequence, overwrites) =
             self.apply_outbox(&self.staged.clone(), covered_sequence).await?;
         self.staged.overwrites = overwrites;
+        self.staged.replicated_cut.clone_from(&self.current.replicated_cut);
         (self.staged.cut, self.staged.load_time) = (Some(position.cut), Some(Utc::now()));
         self.publish_staging_tables().await?;
         self.applied_sequence = applied_sequence;

@@ -30,10 +30,10 @@ use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::publication::{Filter, Publication, join_conditions, list_published_columns};
-use super::{build_text_argument, resolve_replicated_cut};
+use super::{build_text_argument, is_replicated_cut, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
 use crate::parser::syntax::{quote_name, quote_relation_name};
-use crate::session::changes::{format_cut, parse_cut};
+use crate::session::changes::format_cut;
 use crate::session::{BatchStream, Session};
 use crate::values::{convert_computed_columns, read_rows};
 
@@ -95,34 +95,63 @@ pub(super) struct Reload {
 pub(super) async fn read_changes(
     node: &Arc<Node>,
     store_id: i32,
-    ChangeRequest { tables_hash, cut, released_cut, mut boot_ids }: ChangeRequest,
+    mut request: ChangeRequest,
 ) -> SqlResult<(Response, Option<Reload>)> {
-    boot_ids.truncate(MAX_BOOT_COUNT);
+    request.boot_ids.truncate(MAX_BOOT_COUNT);
+    let mut result = read_changes_since_cut(node, store_id, &request).await;
+    let is_replicated = request.cut.as_ref().map(|text| is_replicated_cut(node, text));
+    match &mut result {
+        Ok((Response::Changes(position, _), _)) => {
+            position.is_start_replicated = is_replicated == Some(true)
+        }
+        // The copy can have commits of a gateway that is cut off from this one. It gives those up until the heal.
+        Err(error) if error.state == SqlState::DATA_UNAVAILABLE && is_replicated == Some(false) => {
+            let since = parse_comparable_cut(node, request.replicated_cut.as_deref())?;
+            return start_reload(node, store_id, &request, since).await;
+        }
+        _ => {}
+    }
+    result
+}
+
+/// Does what [`read_changes`] does, at a cut that includes that of `request`.
+async fn read_changes_since_cut(
+    node: &Arc<Node>,
+    store_id: i32,
+    request: &ChangeRequest,
+) -> SqlResult<(Response, Option<Reload>)> {
     let publication = node.feed_rounds.read_publication(node, store_id).await?;
-    let since = match cut.as_ref().map(|text| parse_cut(node, text)).transpose() {
-        Err(error) if error.state == SqlState::DATA_UNAVAILABLE => return Err(error),
-        since => since.ok().flatten(),
-    };
-    if let (Some(text), Some(since)) = (cut, since.clone())
-        && tables_hash == hash_tables(&publication.tables)
+    let since = parse_comparable_cut(node, request.cut.as_deref())?;
+    if let (Some(text), Some(since)) = (request.cut.clone(), since.clone())
+        && request.tables_hash == hash_tables(&publication.tables)
     {
         let (sender, response) = oneshot::channel();
-        let member = Member { store_id, boot_ids: boot_ids.clone(), sender };
-        let group = Group { publication: publication.clone(), since, members: Vec::new() };
-        join_round(node, (tables_hash, text), group, member);
+        let member = Member { store_id, boot_ids: request.boot_ids.clone(), sender };
+        let group = Group { publication, since, members: Vec::new() };
+        join_round(node, (request.tables_hash, text), group, member);
         match response.await.map_err(|_| SqlError::internal("the round of changes has panicked"))? {
             Ok(Some(response)) => return Ok((response, None)),
             Err(error) if error.state != SqlState::SNAPSHOT_TOO_OLD => return Err(error),
             _ => {}
         }
     }
+    start_reload(node, store_id, request, since).await
+}
+
+/// Starts a reload at a cut that includes `since`, and the entries that have left the store's outbox.
+async fn start_reload(
+    node: &Arc<Node>,
+    store_id: i32,
+    request: &ChangeRequest,
+    since: Option<Cut>,
+) -> SqlResult<(Response, Option<Reload>)> {
     // DDL during the round can be the cause.
     let publication = node.feed_rounds.read_publication(node, store_id).await?;
-    let mut token = resolve_replicated_cut(node, released_cut.as_deref()).await?;
+    let mut token = resolve_replicated_cut(node, request.released_cut.as_deref()).await?;
     token.join(&since.unwrap_or_default());
     let cut = node.replication.choose_cut(&token).await?.cut;
     let mut reader = FeedReader::open(node.clone(), publication.clone(), vec![store_id], cut)?;
-    let position = reader.read_positions(&boot_ids).await?(store_id);
+    let position = reader.read_positions(&request.boot_ids).await?(store_id);
     let reload = Reload { reader, table_index: 0, batches: None };
     Ok((Response::Reload(position, publication.tables.clone()), Some(reload)))
 }

@@ -22,10 +22,11 @@ use rumordb_types::{
 };
 
 use super::commit_groups::{CommitGroup, group_entries};
+use super::definitions::{check_rejections_are_final, reaches_majority};
 use super::publication::Publication;
 use super::receipts::BootProgress;
 use super::validation::{Rejection, TableWrites, ValidWrites, Validator};
-use super::{check_catalog_is_complete, get_store_table, resolve_replicated_cut};
+use super::{get_store_table, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
@@ -46,6 +47,8 @@ pub(super) struct Forwarder {
     principal: Principal,
     store_id: i32,
     publication: Option<Arc<Publication>>,
+    /// The cut that the store's local copy had when this connection started.
+    copy_cut: Option<String>,
     receipt: Option<ReceiptRow>,
     unreplicated_batches: VecDeque<UnreplicatedBatch>,
     replicated_sequence: u64,
@@ -84,6 +87,7 @@ impl Forwarder {
             principal,
             store_id,
             publication: None,
+            copy_cut: None,
             receipt: None,
             unreplicated_batches: VecDeque::new(),
             replicated_sequence: 0,
@@ -100,6 +104,7 @@ impl Forwarder {
             return Err(build_message_error("the sequences of a batch do not ascend"));
         }
         self.session.record_message_time();
+        self.copy_cut = batch.copy_cut.take().or(self.copy_cut.take());
         let node = self.session.node.clone();
         // If this node cannot obtain the cut, the read of the receipts fails and the store tries another.
         let predecessors = resolve_replicated_cut(&node, batch.predecessor_cut.as_deref()).await?;
@@ -142,6 +147,7 @@ impl Forwarder {
             replicated_sequence: self.replicated_sequence,
             replicated_cut,
             writable_tables,
+            may_lack_grants: !reaches_majority(&node),
         })
     }
 
@@ -282,12 +288,8 @@ impl Forwarder {
         };
         let ValidWrites { tables, mut rejections } =
             validator.validate_entries(&mut self.session, &group.entries).await?;
-        // The store may have the column from a gateway that had DDL which this one lacks.
-        if rejections.iter().any(|rejection| {
-            rejection.error.state == SqlState::UNDEFINED_COLUMN && !rejection.is_applied
-        }) {
-            check_catalog_is_complete(&self.session.node, &publication.catalog).await?;
-        }
+        let copy_cut = self.copy_cut.as_deref();
+        check_rejections_are_final(&self.session.node, &validator, copy_cut, &rejections).await?;
         rejections.extend(group.rejections);
         for (index, TableWrites { batches, mut operations }) in tables {
             let (table, node) = (&publication.sources[index], &self.session.node);

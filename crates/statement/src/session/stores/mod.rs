@@ -9,6 +9,7 @@
 
 mod administration;
 mod commit_groups;
+mod definitions;
 mod edits;
 mod feed;
 mod forwarding;
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use rumordb_catalog::{Catalog, CatalogTable, DatabasePrivilege, Permission};
+use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
 use rumordb_replication::service::{convert_join_error, get_node_name};
 use rumordb_replication::{ConfirmationRequest, ReadCut};
 use rumordb_store::message::{Request, Response, build_message_error};
@@ -33,7 +34,7 @@ use rumordb_types::{ColumnType, Cut, ExclusiveTable, SqlError, SqlResult, SqlSta
 pub use self::feed::FeedRounds;
 use self::feed::Reload;
 use self::forwarding::Forwarder;
-use super::changes::decode_cut;
+use super::changes::{decode_cut, parse_cut};
 use super::{Arguments, BatchStream, Outcome, RowSource, Rows, Session, describe_backup_call};
 use crate::node::Node;
 use crate::parser::StoreStatement;
@@ -137,12 +138,7 @@ impl Session {
             }
             Request::ReadChanges(request) => {
                 drop(reload);
-                let start = request.cut.clone();
-                let (mut response, reload) = feed::read_changes(&node, store_id, request).await?;
-                if let Response::Changes(position, _) = &mut response {
-                    position.is_start_replicated =
-                        start.is_some_and(|text| is_replicated_cut(&node, &text));
-                }
+                let (response, reload) = feed::read_changes(&node, store_id, request).await?;
                 (response, GatewayState { forwarder, reload })
             }
             Request::ReadPage => {
@@ -218,6 +214,14 @@ fn is_replicated_cut(node: &Node, text: &str) -> bool {
     decode_cut(node, text).is_ok_and(is_replicated)
 }
 
+/// Returns the cut `text` of a store's local copy, unless it is of another cluster or has void commits.
+fn parse_comparable_cut(node: &Node, text: Option<&str>) -> SqlResult<Option<Cut>> {
+    match text.map(|text| parse_cut(node, text)).transpose() {
+        Err(error) if error.state == SqlState::DATA_UNAVAILABLE => Err(error),
+        cut => Ok(cut.ok().flatten()),
+    }
+}
+
 fn get_message(arguments: &Arguments) -> SqlResult<&[u8]> {
     match &arguments[..] {
         [Argument::Typed(_, Value::Bytes(message))] => Ok(message),
@@ -234,15 +238,20 @@ async fn resolve_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cu
         Err(_) => {
             let reason =
                 "the file outbox/released_cut of the store is damaged or of another cluster";
-            collect_all_commits(node, reason).await?
+            collect_commits(node, |missing_count| missing_count == 0, reason).await?
         }
     };
     node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
     Ok(cut)
 }
 
-/// Returns a cut with every commit that any node has acknowledged before the call. An error has `reason`.
-async fn collect_all_commits(node: &Node, reason: &str) -> SqlResult<Cut> {
+/// Returns a cut with every commit that a node has acknowledged before the call, except for the nodes that
+/// do not answer. Fails with `reason` unless `is_tolerated` accepts the number of those.
+async fn collect_commits(
+    node: &Node,
+    is_tolerated: impl FnOnce(usize) -> bool,
+    reason: &str,
+) -> SqlResult<Cut> {
     // The failure of a forced request is not announced as a blocked purge.
     let request = ConfirmationRequest {
         hiding_commits: Default::default(),
@@ -250,23 +259,12 @@ async fn collect_all_commits(node: &Node, reason: &str) -> SqlResult<Cut> {
         timeout: CONFIRMATION_TIMEOUT,
     };
     let confirmation = node.replication.confirm_frontier(request).await?;
-    if confirmation.blocking_nodes.is_empty() {
+    if is_tolerated(confirmation.blocking_nodes.len()) {
         return Ok(confirmation.cut);
     }
     let layout = node.replication.get_network().get_layout();
     let names = confirmation.blocking_nodes.iter().map(|&id| get_node_name(&layout, id)).join(", ");
     let message = format!("cannot read the commits of {names}, which are needed because {reason}");
-    Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
-}
-
-/// Fails unless `catalog` has all DDL that any node has acknowledged, and so all that a store can know.
-async fn check_catalog_is_complete(node: &Node, catalog: &Arc<Catalog>) -> SqlResult<()> {
-    let cut = collect_all_commits(node, "a transaction of the store has an unknown column").await?;
-    node.replication.wait_until_visible(&cut, CONFIRMATION_TIMEOUT).await?;
-    if Arc::ptr_eq(catalog, &node.replication.get_storage().get_catalog()) {
-        return Ok(());
-    }
-    let message = "the definitions have changed since the batch of the store was checked";
     Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
 }
 

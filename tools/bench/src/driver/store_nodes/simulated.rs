@@ -121,6 +121,7 @@ impl SimulatedStore {
                         end_sequence: outbox.last_sequence,
                         is_last: true,
                         predecessor_cut: predecessor_cut.take(),
+                        copy_cut: None,
                     });
                     let response = connections[0].exchange_messages(request, RESPONSE_TIMEOUT);
                     let Response::Receipt(receipt) = response.await? else {
@@ -170,6 +171,7 @@ impl Feed {
         let request = ChangeRequest {
             tables_hash: hash_tables(&self.tables),
             cut: self.cut.clone(),
+            replicated_cut: self.cut.clone(),
             released_cut: None,
             boot_ids: vec![self.boot_id],
         };
