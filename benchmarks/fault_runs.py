@@ -22,6 +22,7 @@ BASKET_ROW_COUNT = 10
 COMMIT = "commit"
 MAIN_QUERY = "revenue_by_region_week"
 BENCH_BINARY = BINARY_DIRECTORY / "rumordb-bench"
+NAMESPACE_VARIABLE = "RUMORDB_BENCHMARK_HAS_NAMESPACE"
 
 
 class Node(NamedTuple):
@@ -41,6 +42,14 @@ class Request(NamedTuple):
     node: str
     due_time: float
     milliseconds: float
+
+
+def enter_network_namespace() -> None:
+    """Start this script again in a network namespace of its own, unless it has one. It needs root."""
+    if NAMESPACE_VARIABLE not in os.environ:
+        command = ["unshare", "--net", sys.executable, *sys.orig_argv[1:]]
+        os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500"], check=True)
 
 
 def list_nodes(cluster_directory: Path) -> list[Node]:

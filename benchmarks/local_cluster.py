@@ -79,10 +79,10 @@ def load_table(data_directory: Path, cluster_directory: Path, table: str) -> Non
 
 @contextmanager
 def start_loaded_cluster(
-    data_directory: Path, cluster_directory: Path, node_count: int
+    data_directory: Path, cluster_directory: Path, node_count: int, *options: str
 ) -> Iterator[Connection]:
     """Start a cluster, load the files of `data_directory`, and stop it on exit."""
-    with start_cluster(cluster_directory, node_count) as connection:
+    with start_cluster(cluster_directory, node_count, *options) as connection:
         for table in TABLE_NAMES:
             load_table(data_directory, cluster_directory, table)
         yield connection

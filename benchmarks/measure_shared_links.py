@@ -7,10 +7,8 @@ needs root, for the traffic control rules in a network namespace of its own.
 
 import argparse
 import itertools
-import os
 import statistics
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -19,10 +17,9 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
-from fault_runs import fetch_metrics, is_reconciled, list_nodes
+from fault_runs import enter_network_namespace, fetch_metrics, is_reconciled, list_nodes
 from local_cluster import Connection, read_nodes, run_rumordb, start_cluster
 
-NAMESPACE_VARIABLE = "RUMORDB_BENCHMARK_HAS_NAMESPACE"
 NODE_COUNT = 6
 REGION_COUNT = 3
 ROWS_PER_COMMIT = 2000
@@ -116,10 +113,7 @@ def main() -> None:
         "--unconfigured", action="store_true", help="do not tell the nodes the speed of the links"
     )
     arguments = parser.parse_args()
-    if NAMESPACE_VARIABLE not in os.environ:
-        command = ["unshare", "--net", sys.executable, *sys.orig_argv[1:]]
-        os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
-    subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500"], check=True)
+    enter_network_namespace()
     with tempfile.TemporaryDirectory() as directory:
         cluster_directory = Path(directory)
         with start_cluster(cluster_directory, NODE_COUNT, "--threads=2") as connection:
