@@ -65,7 +65,8 @@ pub struct ReadValue {
     pub row: (TableId, u64),
     /// The column.
     pub column: ColumnId,
-    /// A later commit of the same session that has only incremented the value, and so counts as seen.
+    /// A later commit of the same session that has only incremented the value, or computed it from the value
+    /// that was read, and so counts as seen. A read has one entry for each such commit.
     pub own_increment: Option<CommitId>,
 }
 
@@ -197,9 +198,10 @@ impl ConflictRule {
         let row = (table, hash_key(key));
         reads.iter().filter(|read| !read.cut.contains_commit(other)).any(|read| {
             let values = &read.values[read.values.partition_point(|value| value.row < row)..];
-            values.iter().take_while(|value| value.row == row).any(|value| {
-                column.is_none_or(|column| column == value.column)
-                    && value.own_increment != Some(other)
+            let values = &values[..values.partition_point(|value| value.row == row)];
+            values.chunk_by(|left, right| left.column == right.column).any(|entries| {
+                column.is_none_or(|column| column == entries[0].column)
+                    && entries.iter().all(|entry| entry.own_increment != Some(other))
             })
         })
     }

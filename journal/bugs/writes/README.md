@@ -4,6 +4,7 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 
 - [A `count(*)` between a query and a write hid a lost update](aggregate-hid-lost-update.md)
 - [An increment failed, or replaced others, if its amount exceeded the column's type](amount-exceeds-column-type.md)
+- [`VACUUM` listed an own computed value of a deleted row](own-computed-value-after-an-erasure.md)
 - [A bulk insert conflicts with its connection's own deletion](bulk-insert-after-own-deletion.md)
 - [A write without a read conflicted with its connection's own increment](conflict-with-own-increment.md)
 - [The name of a primary key or UNIQUE constraint is discarded](constraint-name-is-discarded.md)

@@ -189,7 +189,27 @@ def test_vacuum_erases_the_own_increments_of_a_row_that_was_selected_before_anot
     assert fetch_conflicts(editor) == []
 
 
-@pytest.mark.xfail_cases("vacuum", reason="docs/known-issues.md")
+@pytest.mark.parametrize("position", [None, 0, 1, 2], ids=["none", "first", "middle", "last"])
+def test_only_a_write_of_another_session_around_an_own_computed_value_is_listed_after_a_vacuum(
+    start_cluster, position
+):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("TABLE stock")
+    run_until_visible(other, "DELETE FROM stock WHERE id = 3")
+    steps = [
+        (editor, "UPDATE stock SET quantity = quantity * 3 WHERE id % 2 = 1"),
+        (editor, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1"),
+    ]
+    if position is not None:
+        steps.insert(position, (other, "UPDATE stock SET quantity = quantity + 7 WHERE id = 1"))
+    for connection, statement in steps:
+        run_until_visible(connection, statement)
+    other.execute("VACUUM")
+    editor.execute("UPDATE stock SET quantity = 3 WHERE id = 1")
+    expected = [] if position is None else [(1, "concurrent_update")]
+    assert [conflict[:2] for conflict in fetch_conflicts(editor)] == expected
+
+
 @pytest.mark.parametrize("statement", ["VACUUM", "SELECT 1"], ids=["vacuum", "control"])
 def test_vacuum_erases_the_own_computed_value_of_a_selected_and_deleted_row(
     start_cluster, statement

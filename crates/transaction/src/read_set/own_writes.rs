@@ -34,6 +34,10 @@ pub(super) struct OwnWrites {
     pub last_increments: HashMap<(RowId, ColumnId), CommitId>,
     /// Whether the session's last commit has done so. It had no id when it was recorded.
     pub pending_increments: HashMap<(RowId, ColumnId), bool>,
+    /// The last commit that has computed each value from a stored one, which no other session had changed.
+    pub last_computations: HashMap<(RowId, ColumnId), CommitId>,
+    /// The values that the session's last commit has computed so.
+    pending_computations: Vec<(RowId, ColumnId)>,
     /// The other assignments whose results the session does not know, in order.
     pub computed_assignments: HashMap<RowId, Vec<Assignment>>,
     /// The tables with rows that `rows` has no room for.
@@ -106,6 +110,7 @@ impl OwnWrites {
                         {
                             if !action.is_increment() {
                                 self.amounts.remove(&(row, *column));
+                                self.pending_computations.push((row, *column));
                             }
                             let computed = self.computed_assignments.entry(row).or_default();
                             computed.retain(|earlier| {
@@ -145,6 +150,8 @@ impl OwnWrites {
         let increments = self.pending_increments.drain().filter(|&(_, is_increment)| is_increment);
         self.last_increments
             .extend(increments.filter_map(|(value, _)| Some((value, last_commit?))));
+        let computations = self.pending_computations.drain(..);
+        self.last_computations.extend(computations.filter_map(|value| Some((value, last_commit?))));
         if let Some(CommitId { origin, sequence }) = self.start_time.and(last_commit) {
             let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
             if sequences.end() + 1 == sequence {

@@ -491,10 +491,13 @@ impl Selections {
             .filter(move |(schema, operation)| self.is_selected_at(cut, schema, operation));
         operations.flat_map(move |(schema, operation)| {
             let row = identify_row(schema, operation);
-            self.list_replaced_columns(schema, operation).into_iter().map(move |index| {
+            self.list_replaced_columns(schema, operation).into_iter().flat_map(move |index| {
                 let column = schema.columns[index].id;
-                let own_increment = self.writes.last_increments.get(&(row, column)).copied();
-                ReadValue { row, column, own_increment }
+                let own_commits = [&self.writes.last_increments, &self.writes.last_computations]
+                    .into_iter()
+                    .filter_map(move |commits| commits.get(&(row, column)).copied());
+                let entries = own_commits.map(Some).pad_using(1, |_| None);
+                entries.map(move |own_increment| ReadValue { row, column, own_increment })
             })
         })
     }
