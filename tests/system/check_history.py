@@ -1263,6 +1263,28 @@ class Checker:
             for other in self.events
         )
 
+    def has_missed_vacuum(self, event, statement):
+        """Return whether `statement` has failed with 40001 after an earlier read of its transaction, and its node was
+        unreachable during a VACUUM that it may not have caught up with at the start of that transaction."""
+        *earlier_statements, _ = event["statements"]
+        labels = [earlier["label"] for earlier in earlier_statements]
+        return (
+            statement["sqlstate"] == "40001"
+            and "the cut of the transaction is too old" in statement["error"]
+            and labels[:1] == ["begin"]
+            and len(labels) > 1
+            and any(
+                vacuum["start"] < statement["end"]
+                and event["node"] not in self.list_reachable_nodes(vacuum["node"], vacuum)
+                and any(
+                    fault in self.get_faults(event, NOTICE_SECONDS)
+                    for fault in self.get_faults(vacuum)
+                )
+                for vacuum in self.events
+                if vacuum["type"] == "vacuum"
+            )
+        )
+
     def check_own_writes(self, event, missing):
         promise = {"token": "G12", "single_token": "G12", "single": "G12", "local_pool": "G13"}.get(
             event["kind"], "G14"
@@ -1467,7 +1489,7 @@ class Checker:
                         error,
                         "brief" if self.get_faults(event, GRACE_SECONDS) else "docs",
                     )
-                if label != "read":
+                if label != "read" or (error and self.has_missed_vacuum(event, statement)):
                     continue
                 if error:
                     is_named = (
