@@ -6,6 +6,7 @@ use futures::executor::block_on;
 use rumordb_fuzz::{fuzz_decoder, fuzz_decoder_with_limit, generate_samples};
 use rumordb_types::{Layout, NodeId};
 
+use crate::PROTOCOL_VERSION;
 use crate::frame::{Frame, FrameAssembler, FrameKind};
 use crate::membership::{LinkActivity, Membership, Packet, decode_packet, encode_packet};
 use crate::{MAX_CALL_SIZE, ServiceId};
@@ -33,12 +34,12 @@ fn fuzz_frames() {
 #[test]
 fn fuzz_membership_packets() {
     let (layout, node) = (Layout::build_uniform(4, 2), NodeId(0));
-    let probe = encode_packet(&KEY, NodeId(1), node, &Packet::Probe { tick: 0 });
+    let probe = encode_packet(&KEY, PROTOCOL_VERSION, NodeId(1), node, &Packet::Probe { tick: 0 });
     let samples =
         generate_samples(&probe[..3], |input| postcard::from_bytes::<Packet>(input.get(3..)?).ok());
     fuzz_decoder(samples, |input| {
         let bytes = [input, blake3::keyed_hash(&KEY, input).as_bytes()].concat();
-        let (sender, packet) = decode_packet(&KEY, node, &bytes)?;
+        let (sender, packet) = decode_packet(&KEY, PROTOCOL_VERSION, node, &bytes)?;
         let mut membership = Membership::new(node, &layout, 0);
         for second in 1..3 {
             let mut outbox = membership.handle_packet(sender, packet.clone());
@@ -47,7 +48,7 @@ fn fuzz_membership_packets() {
             );
             outbox.extend(membership.handle_packet(NodeId(2), Packet::Pull { tick: 1 }));
             for (recipient, packet) in outbox {
-                encode_packet(&KEY, node, recipient, &packet);
+                encode_packet(&KEY, PROTOCOL_VERSION, node, recipient, &packet);
             }
         }
         Some(())

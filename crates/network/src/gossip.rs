@@ -12,7 +12,6 @@ use rumordb_types::AbortOnPanic;
 use tokio::net::UdpSocket;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::PROTOCOL_VERSION;
 use crate::membership::{
     LinkActivity, MAX_PACKET_SIZE, Outbox, Packet, TICK_INTERVAL, decode_packet, encode_packet,
     find_incompatible_version,
@@ -58,7 +57,13 @@ async fn exchange_packets(state: &NetworkState, socket: UdpSocket) {
                 && let Ok(address) = peer.get_address()
                 && !state.is_blocked(node)
             {
-                let bytes = encode_packet(&state.gossip_key, state.node, node, &packet);
+                let bytes = encode_packet(
+                    &state.gossip_key,
+                    state.protocol_version,
+                    state.node,
+                    node,
+                    &packet,
+                );
                 // An error, such as that of a local packet filter, is equivalent to packet loss.
                 socket.send_to(&bytes, address).await.ok();
             }
@@ -79,7 +84,7 @@ fn handle_datagram(
     bytes: &[u8],
     source: SocketAddr,
 ) -> Outbox {
-    let decoded = decode_packet(&state.gossip_key, state.node, bytes);
+    let decoded = decode_packet(&state.gossip_key, state.protocol_version, state.node, bytes);
     let Some((sender, packet)) = decoded.filter(|&(sender, _)| !state.is_blocked(sender)) else {
         return Vec::new();
     };
@@ -89,7 +94,16 @@ fn handle_datagram(
         Packet::Probe { tick } | Packet::Pull { tick } if is_duplicate => {
             let reply = Packet::Superseded { tick };
             socket
-                .try_send_to(&encode_packet(&state.gossip_key, state.node, sender, &reply), source)
+                .try_send_to(
+                    &encode_packet(
+                        &state.gossip_key,
+                        state.protocol_version,
+                        state.node,
+                        sender,
+                        &reply,
+                    ),
+                    source,
+                )
                 .ok();
             return Vec::new();
         }
@@ -122,7 +136,7 @@ fn handle_datagram(
         // The disk of a removed node may have moved to another machine.
         *peer.address.lock() = Some(source);
     }
-    *peer.protocol_version.lock() = Some(PROTOCOL_VERSION);
+    *peer.protocol_version.lock() = bytes.first().copied();
     replies.extend(state.update_membership(|membership| membership.handle_packet(sender, packet)));
     replies
 }
@@ -133,7 +147,9 @@ fn report_incompatible_version(
     source: SocketAddr,
     next_warning_time: &mut Instant,
 ) {
-    let Some((sender, version)) = find_incompatible_version(&state.gossip_key, bytes) else {
+    let Some((sender, version)) =
+        find_incompatible_version(&state.gossip_key, state.protocol_version, bytes)
+    else {
         return;
     };
     *state.open_peer(sender).protocol_version.lock() = Some(version);
@@ -141,7 +157,8 @@ fn report_incompatible_version(
         *next_warning_time = Instant::now() + VERSION_WARNING_INTERVAL;
         tracing::warn!(
             "the node at {source} has protocol version {version}, and this node has version \
-             {PROTOCOL_VERSION}; both take writes, and exchange them once they run the same release"
+             {}; both take writes, and exchange them once they run the same release",
+            state.protocol_version
         );
     }
 }

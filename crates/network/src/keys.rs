@@ -18,7 +18,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::PROTOCOL_VERSION;
+use crate::version::list_offered_versions;
 
 /// A failure to generate or to use keys.
 #[derive(Debug, thiserror::Error)]
@@ -118,6 +118,7 @@ impl NodeKeys {
     pub(crate) fn build_tls_configs(
         &self,
         node: NodeId,
+        protocol_version: u8,
     ) -> Result<(ClientConfig, ServerConfig), KeyError> {
         let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
         verify_node_certificate(&certificate, node)?;
@@ -141,7 +142,9 @@ impl NodeKeys {
                 .with_protocol_versions(&[&rustls::version::TLS13])?
                 .with_root_certificates(roots.clone())
                 .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
-        client.alpn_protocols = vec![format!("rumordb/{PROTOCOL_VERSION}").into_bytes()];
+        client.alpn_protocols = list_offered_versions(protocol_version)
+            .map(|version| format!("rumordb/{version}").into_bytes())
+            .collect();
         client.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());

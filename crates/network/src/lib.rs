@@ -25,6 +25,7 @@ mod state;
 mod tcp_check;
 pub mod testing;
 mod traffic;
+mod version;
 
 pub use error::NetworkError;
 pub use keys::{ClusterKeys, KeyError, NodeKeys};
@@ -32,13 +33,10 @@ pub use network::{MembershipView, Network, NetworkConfig, NodeState};
 pub use service::ServiceId;
 pub use socket::NetworkSockets;
 pub use traffic::{TrafficClass, TrafficCounts};
+pub use version::PROTOCOL_VERSION;
 
 /// The largest payload of a one-way message, in bytes.
 pub const MAX_MESSAGE_SIZE: usize = 32 << 20;
 
 /// The largest payload of a request or response, in bytes.
 pub const MAX_CALL_SIZE: usize = 1 << 30;
-
-/// The version of all packets and messages between nodes. Nodes with different versions treat each
-/// other as down.
-const PROTOCOL_VERSION: u8 = 8;

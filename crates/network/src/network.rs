@@ -30,6 +30,8 @@ pub struct NetworkConfig {
     pub addresses: BTreeMap<NodeId, SocketAddr>,
     /// The credentials of this node.
     pub keys: NodeKeys,
+    /// It differs from [`crate::PROTOCOL_VERSION`] only in tests.
+    pub protocol_version: u8,
 }
 
 /// Whether this node can reach another.
@@ -164,7 +166,7 @@ impl Network {
     /// Returns the protocol version of `node`, or `None` if no packet of it has arrived.
     pub fn get_protocol_version(&self, node: NodeId) -> Option<u8> {
         if node == self.state.node {
-            return Some(crate::PROTOCOL_VERSION);
+            return Some(self.state.protocol_version);
         }
         *self.state.get_peer(node).ok()?.protocol_version.lock()
     }

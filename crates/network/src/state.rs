@@ -33,6 +33,7 @@ const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct NetworkState {
     pub node: NodeId,
+    pub protocol_version: u8,
     pub layout: RwLock<Arc<Layout>>,
     /// Nodes with different first layouts would store a key in different partitions, so they do not
     /// communicate: the digest is part of the connection preface and of the gossip key.
@@ -59,12 +60,14 @@ pub struct NetworkState {
 
 impl NetworkState {
     pub fn new(config: NetworkConfig, source_address: IpAddr) -> io::Result<Self> {
-        let NetworkConfig { node, layout, addresses, keys } = config;
-        let (tls_client, tls_server) = keys.build_tls_configs(node).map_err(io::Error::other)?;
+        let NetworkConfig { node, layout, addresses, keys, protocol_version } = config;
+        let (tls_client, tls_server) =
+            keys.build_tls_configs(node, protocol_version).map_err(io::Error::other)?;
         let layout_hash = blake3::hash(&postcard::to_vec(&layout).map_err(io::Error::other)?);
         let gossip_key = keys.derive_key("rumordb gossip packets");
         let state = Self {
             node,
+            protocol_version,
             layout_digest: layout_hash.as_slice().get_u64_le(),
             membership: Mutex::new(Membership::new(node, &layout, rand::random())),
             layout: RwLock::new(layout.clone()),

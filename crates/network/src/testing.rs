@@ -50,6 +50,7 @@ impl TestNetworks {
             layout: self.layout.clone(),
             addresses: self.addresses.clone(),
             keys: self.keys.issue_node_keys(node, "localhost").expect("keys can be issued"),
+            protocol_version: crate::PROTOCOL_VERSION,
         }
     }
 

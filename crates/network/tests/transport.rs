@@ -9,7 +9,8 @@ use futures::FutureExt;
 use futures::future::{join_all, pending};
 use rumordb_network::testing::{TestNetworks, bind_sockets};
 use rumordb_network::{
-    ClusterKeys, MAX_MESSAGE_SIZE, Network, NetworkError, NodeState, ServiceId, TrafficClass,
+    ClusterKeys, MAX_MESSAGE_SIZE, Network, NetworkConfig, NetworkError, NetworkSockets, NodeState,
+    PROTOCOL_VERSION, ServiceId, TrafficClass,
 };
 use rumordb_types::{Layout, NodeId};
 use tokio::sync::mpsc;
@@ -222,4 +223,29 @@ async fn node_with_another_layout_is_rejected() {
     config.layout = Arc::new(Layout::build_uniform(3, 2));
     let caller = Network::start(config, bind_sockets()).unwrap();
     assert!(wait_for(call_echo(&caller, NODES[1])).await.is_err());
+}
+
+#[tokio::test]
+async fn only_adjacent_protocol_versions_communicate() {
+    let cluster = TestNetworks::start(Layout::build_uniform(4, 1));
+    // The first is that of release 0.2.0, which does not negotiate.
+    let versions = [7, PROTOCOL_VERSION, PROTOCOL_VERSION + 1, PROTOCOL_VERSION + 2];
+    let (nodes, mut networks) = ([0, 1, 2, 3].map(NodeId), Vec::new());
+    for node in nodes {
+        cluster.stop_node(node).await;
+    }
+    for (node, protocol_version) in nodes.into_iter().zip(versions) {
+        let config = NetworkConfig { protocol_version, ..cluster.build_config(node) };
+        let sockets = NetworkSockets::bind(config.addresses[&node]).unwrap();
+        networks.push(Network::start(config, sockets).unwrap());
+    }
+    networks.iter().for_each(|network| register_echo(network));
+    for (left, right) in [(1, 2), (2, 1), (2, 3), (3, 2)] {
+        call_echo(&networks[left], nodes[right]).await.unwrap();
+    }
+    for (left, right) in [(0, 1), (1, 0), (1, 3), (3, 1)] {
+        wait_for(call_echo(&networks[left], nodes[right])).await.unwrap_err();
+    }
+    wait_for_down_nodes(&networks[2], &nodes[..1]).await;
+    assert_eq!(nodes.map(|node| networks[2].get_protocol_version(node)), versions.map(Some));
 }

@@ -289,6 +289,7 @@ fn start_network(
         layout: Arc::new(config.build_first_layout()),
         addresses,
         keys,
+        protocol_version: rumordb_network::PROTOCOL_VERSION,
     };
     let sockets = NetworkSockets::bind(address)
         .with_context(|| describe_bind_failure(address, "peer_port"))?;

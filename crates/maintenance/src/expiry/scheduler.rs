@@ -154,7 +154,7 @@ impl DueExpiry {
     }
 }
 
-/// Returns whether a member has another protocol version. It counts as down, but takes writes.
+/// Returns whether a member has another protocol version. It may count as down, but takes writes.
 fn is_upgrading(replication: &Replication) -> bool {
     let get_version = |(node, _)| replication.get_network().get_protocol_version(node);
     !replication.list_node_states().into_iter().filter_map(get_version).all_equal()

@@ -6,7 +6,7 @@
 use rumordb_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::PROTOCOL_VERSION;
+use crate::version::are_compatible;
 
 /// Fits the minimum MTU of IPv6, so that packets are never fragmented.
 pub const MAX_PACKET_SIZE: usize = 1232;
@@ -85,28 +85,39 @@ impl HeartbeatTable {
 
 pub fn encode_packet(
     key: &[u8; 32],
+    version: u8,
     sender: NodeId,
     recipient: NodeId,
     packet: &Packet,
 ) -> Vec<u8> {
-    let mut bytes = postcard::to_vec(&(PROTOCOL_VERSION, sender, recipient, packet))
+    let mut bytes = postcard::to_vec(&(version, sender, recipient, packet))
         .expect("a packet has only serializable fields");
     let mac = blake3::keyed_hash(key, &bytes);
     bytes.extend_from_slice(mac.as_bytes());
     bytes
 }
 
-/// Returns the sender and the packet, if `bytes` is authentic and addressed to `recipient`.
-pub fn decode_packet(key: &[u8; 32], recipient: NodeId, bytes: &[u8]) -> Option<(NodeId, Packet)> {
-    let content = verify_packet(key, bytes)?.strip_prefix(&[PROTOCOL_VERSION])?;
+/// Returns the sender and the packet, if `bytes` is authentic, compatible with `own_version` and addressed
+/// to `recipient`.
+pub fn decode_packet(
+    key: &[u8; 32],
+    own_version: u8,
+    recipient: NodeId,
+    bytes: &[u8],
+) -> Option<(NodeId, Packet)> {
+    let (&version, content) = verify_packet(key, bytes)?.split_first()?;
     let (sender, addressee, packet): (_, NodeId, _) = postcard::from_bytes_exact(content).ok()?;
-    (addressee == recipient).then_some((sender, packet))
+    (addressee == recipient && are_compatible(own_version, version)).then_some((sender, packet))
 }
 
-/// Returns the sender and the protocol version of `bytes`, if that is an authentic packet of another
-/// version. Every version must keep these two fields and the MAC.
-pub fn find_incompatible_version(key: &[u8; 32], bytes: &[u8]) -> Option<(NodeId, u8)> {
-    let version = *bytes.first().filter(|&&version| version != PROTOCOL_VERSION)?;
+/// Returns the sender and the protocol version of `bytes`, if that is an authentic packet of a version
+/// that is incompatible with `own_version`. Every version must keep these two fields and the MAC.
+pub fn find_incompatible_version(
+    key: &[u8; 32],
+    own_version: u8,
+    bytes: &[u8],
+) -> Option<(NodeId, u8)> {
+    let version = *bytes.first().filter(|&&version| !are_compatible(own_version, version))?;
     let sender = postcard::from_bytes(verify_packet(key, bytes)?.get(1..)?).ok()?;
     Some((sender, version))
 }
@@ -123,6 +134,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::PROTOCOL_VERSION;
 
     const KEY: [u8; 32] = [7; 32];
 
@@ -137,9 +149,9 @@ mod tests {
             for table in HeartbeatTable::build_tables(base, expected.clone()) {
                 actual.extend(table.list_heartbeats());
                 let packet = Packet::Reply { tick: u64::MAX, recipient_heartbeat: u64::MAX, table: Some(table) };
-                let bytes = encode_packet(&KEY, NodeId(60_000), NodeId(60_001), &packet);
+                let bytes = encode_packet(&KEY, PROTOCOL_VERSION, NodeId(60_000), NodeId(60_001), &packet);
                 prop_assert!(bytes.len() <= MAX_PACKET_SIZE);
-                prop_assert_eq!(decode_packet(&KEY, NodeId(60_001), &bytes), Some((NodeId(60_000), packet)));
+                prop_assert_eq!(decode_packet(&KEY, PROTOCOL_VERSION, NodeId(60_001), &bytes), Some((NodeId(60_000), packet)));
             }
             prop_assert_eq!(actual, expected);
         }
@@ -147,26 +159,28 @@ mod tests {
 
     #[test]
     fn packet_of_another_version_is_reported_and_not_decoded() {
-        let mut bytes = encode_packet(&KEY, NodeId(1), NodeId(2), &Packet::Pull { tick: 9 });
-        assert_eq!(find_incompatible_version(&KEY, &bytes), None);
+        let mut bytes =
+            encode_packet(&KEY, PROTOCOL_VERSION, NodeId(1), NodeId(2), &Packet::Pull { tick: 9 });
+        assert_eq!(find_incompatible_version(&KEY, PROTOCOL_VERSION, &bytes), None);
         bytes[0] = 1;
-        assert_eq!(find_incompatible_version(&KEY, &bytes), None);
+        assert_eq!(find_incompatible_version(&KEY, PROTOCOL_VERSION, &bytes), None);
         let (content, mac) = bytes.split_last_chunk_mut().unwrap();
         *mac = blake3::keyed_hash(&KEY, content).into();
-        assert_eq!(find_incompatible_version(&KEY, &bytes), Some((NodeId(1), 1)));
-        assert_eq!(decode_packet(&KEY, NodeId(2), &bytes), None);
+        assert_eq!(find_incompatible_version(&KEY, PROTOCOL_VERSION, &bytes), Some((NodeId(1), 1)));
+        assert_eq!(decode_packet(&KEY, PROTOCOL_VERSION, NodeId(2), &bytes), None);
     }
 
     #[test]
     fn modified_foreign_and_misaddressed_packets_are_rejected() {
-        let bytes = encode_packet(&KEY, NodeId(1), NodeId(2), &Packet::Pull { tick: 9 });
-        assert_eq!(decode_packet(&[8; 32], NodeId(2), &bytes), None);
-        assert_eq!(decode_packet(&KEY, NodeId(3), &bytes), None);
+        let bytes =
+            encode_packet(&KEY, PROTOCOL_VERSION, NodeId(1), NodeId(2), &Packet::Pull { tick: 9 });
+        assert_eq!(decode_packet(&[8; 32], PROTOCOL_VERSION, NodeId(2), &bytes), None);
+        assert_eq!(decode_packet(&KEY, PROTOCOL_VERSION, NodeId(3), &bytes), None);
         for index in 0..bytes.len() {
             let mut modified = bytes.clone();
             modified[index] ^= 1;
-            assert_eq!(decode_packet(&KEY, NodeId(2), &modified), None);
-            assert_eq!(decode_packet(&KEY, NodeId(2), &bytes[..index]), None);
+            assert_eq!(decode_packet(&KEY, PROTOCOL_VERSION, NodeId(2), &modified), None);
+            assert_eq!(decode_packet(&KEY, PROTOCOL_VERSION, NodeId(2), &bytes[..index]), None);
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
+use crate::PROTOCOL_VERSION;
 
 const TICK_MILLISECONDS: u64 = TICK_INTERVAL.as_millis() as u64;
 const REGION_COUNT: u16 = 3;
@@ -149,8 +150,14 @@ impl Simulation {
     }
 
     fn send_packet(&mut self, sender: usize, recipient: usize, packet: Packet) {
-        let size =
-            encode_packet(&[0; 32], NodeId(sender as u16), NodeId(recipient as u16), &packet).len();
+        let size = encode_packet(
+            &[0; 32],
+            PROTOCOL_VERSION,
+            NodeId(sender as u16),
+            NodeId(recipient as u16),
+            &packet,
+        )
+        .len();
         assert!(size <= MAX_PACKET_SIZE);
         self.packet_count += 1;
         self.byte_count += size;

@@ -169,6 +169,7 @@ fn start_local_cluster(directory: &Path, budget: &ResourceBudget) -> Result<Arc<
         layout: layout.clone(),
         addresses: [(LOCAL_NODE, sockets.get_local_address()?)].into(),
         keys: ClusterKeys::generate()?.issue_node_keys(LOCAL_NODE, "localhost")?,
+        protocol_version: rumordb_network::PROTOCOL_VERSION,
     };
     let (network, state) = (Network::start(network_config, sockets)?, LayoutState::new(layout));
     Ok(Replication::start(file_system, clock, storage, network, state, budget.replication.clone())?)

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rumordb_network::PROTOCOL_VERSION;
 use rumordb_network::membership::{
     LinkActivity, Membership, Outbox, TICK_INTERVAL, decode_packet, encode_packet,
 };
@@ -49,7 +50,7 @@ impl Cluster {
     }
 
     pub(super) fn deliver_packet(&mut self, node: NodeId, bytes: &[u8]) {
-        let (sender, packet) = decode_packet(&PACKET_KEY, node, bytes).unwrap();
+        let (sender, packet) = decode_packet(&PACKET_KEY, PROTOCOL_VERSION, node, bytes).unwrap();
         self.update_membership(node, |membership| membership.handle_packet(sender, packet));
     }
 
@@ -87,7 +88,7 @@ impl Cluster {
             self.report_down_nodes(node, down_nodes);
         }
         for (receiver, packet) in outbox {
-            let bytes = encode_packet(&PACKET_KEY, node, receiver, &packet);
+            let bytes = encode_packet(&PACKET_KEY, PROTOCOL_VERSION, node, receiver, &packet);
             self.transmit_bytes((node, receiver), None, bytes.into());
         }
     }
