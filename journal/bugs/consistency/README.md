@@ -36,3 +36,4 @@ These entries cover session tokens, clients without one, staleness notices and c
 - [Reads without a token failed after the kill of their writer and of any other node](two-killed-nodes-fail-reads.md)
 - [A write by key skipped a row that its node had just shown](write-by-key-after-frontier-fallback.md)
 - [A write became visible before one at a silent node](write-order-beside-a-silent-writer.md)
+- [Other sessions inherited a deferred commit](inherited-deferred-commit.md)

@@ -72,9 +72,9 @@ struct DependencyClassifier {
     seals: Seals,
     /// The commits of the pool that exceed its lane's window, until they are stable.
     large_commits: BTreeSet<CommitId>,
-    /// The first and the last deferred sequence of each origin that are not stable, and the client of
-    /// the first. That commit stands for all of them as a slow dependency.
-    deferred_commits: BTreeMap<OriginId, (RangeInclusive<u64>, ClientId)>,
+    /// The runs of deferred sequences of each origin that are not stable, in ascending order, and the
+    /// client of the first.
+    deferred_commits: BTreeMap<OriginId, (Vec<RangeInclusive<u64>>, ClientId)>,
 }
 
 impl OriginPool {
@@ -143,18 +143,12 @@ impl OriginPool {
             &mut self.classifier;
         stable.join(&view.build_minimum_vector());
         large_commits.retain(|&commit| !stable.contains_commit(commit));
-        deferred_commits.retain(|&origin, (sequences, _)| {
-            let first = (*sequences.start()).max(stable.get_sequence(origin) + 1);
-            *sequences = first..=*sequences.end();
-            !sequences.is_empty()
+        deferred_commits.retain(|&origin, (runs, _)| {
+            runs.drain(..runs.partition_point(|run| *run.end() <= stable.get_sequence(origin)));
+            !runs.is_empty()
         });
         for origin in &mut self.origins {
             origin.slow_dependencies.retain(|&commit| !self.classifier.is_settled(commit));
-            for commit in self.classifier.list_deferred_commits() {
-                if origin.contains_commit(commit) && !origin.slow_dependencies.contains(&commit) {
-                    origin.slow_dependencies.push(commit);
-                }
-            }
         }
     }
 
@@ -214,12 +208,11 @@ impl OriginPool {
         }
         if let Some(client) = deferred_client {
             let id = CommitId { origin: origin.id, sequence: origin.sequence };
-            let (sequences, _) =
-                self.classifier.deferred_commits.entry(id.origin).or_insert_with(|| {
-                    slow_dependencies.push(id);
-                    (id.sequence..=id.sequence, client)
-                });
-            *sequences = *sequences.start()..=id.sequence;
+            let (runs, _) =
+                self.classifier.deferred_commits.entry(id.origin).or_insert((Vec::new(), client));
+            let last_run = runs.pop_if(|run| run.end() + 1 == id.sequence);
+            runs.push(last_run.map_or(id.sequence, |run| *run.start())..=id.sequence);
+            slow_dependencies.push(id);
         }
         // A dependency replaces the earlier ones of the same origin, which it implies.
         let is_implied =
@@ -318,13 +311,19 @@ impl DependencyClassifier {
     fn list_slow_dependencies(&self, vector: &VersionVector) -> Vec<CommitId> {
         let ends = vector.iter().map(|(origin, sequence)| CommitId { origin, sequence });
         let foreign = ends.filter(|&end| !self.is_in_pool(end.origin) && !self.is_settled(end));
-        let own = self.large_commits.iter().copied().chain(self.list_deferred_commits());
-        foreign.chain(own.filter(|&commit| vector.contains_commit(commit))).collect()
+        let large =
+            self.large_commits.iter().copied().filter(|&commit| vector.contains_commit(commit));
+        foreign.chain(large).chain(self.list_deferred_commits(vector)).collect()
     }
 
-    /// Iterates over the first deferred commit of each origin.
-    fn list_deferred_commits(&self) -> impl Iterator<Item = CommitId> {
-        (self.deferred_commits.iter())
-            .map(|(&origin, (sequences, _))| CommitId { origin, sequence: *sequences.start() })
+    /// Iterates over the last deferred commit of each origin in `vector`. An earlier one cannot stand for
+    /// it, because that may be published, and so be in the token of any session.
+    fn list_deferred_commits(&self, vector: &VersionVector) -> impl Iterator<Item = CommitId> {
+        self.deferred_commits.iter().filter_map(|(&origin, (runs, _))| {
+            let end = vector.get_sequence(origin);
+            let run = runs[..runs.partition_point(|run| *run.start() <= end)].last()?;
+            let commit = CommitId { origin, sequence: end.min(*run.end()) };
+            (!self.stable.contains_commit(commit)).then_some(commit)
+        })
     }
 }
