@@ -41,6 +41,8 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Sealing a lost log](design/lost-logs.md)
 - [Adding and removing nodes](design/layout-changes.md)
 - [Suspending a failed node](design/suspension.md)
+- [Adjacent protocol versions](design/protocol-versions.md)
+- [The deadline of a read behind a saturated link](design/read-deadline.md)
 - [When an empty catalog counts](design/bootstrap.md)
 - [One cluster clock](design/cluster-clock.md)
 - [Cuts, notices and timeouts at the start and the end of an outage](design/outage-edges.md)

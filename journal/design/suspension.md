@@ -48,8 +48,22 @@ suspended nodes can hold two replicas of every partition, which takes further fa
 A node that returns with its disk fetches no delta if nothing was written meanwhile. The duration of a rebuild at full size was not measured. At the limit of 32 MiB/s, a replica of
 15 GB takes 8 minutes, and three nodes copy one each.
 
+## Writes during the return
+
+A returned node first refused all clients with `57P03`, as a new node does. So the heal of a network partition refused the writes that the partition itself had not. It now has the
+state of a node that refills a lost disk: it takes writes, fetches unknown tables from a peer, and fails queries with `58R01`. That state was already tested, and needed three further rules.
+
+| rule | reason |
+| --- | --- |
+| It confirms no hiding commit. | A node without replicas counts as holding the whole frontier. It would confirm a `TRUNCATE` that its catalog lacks, and then write to the purged table. |
+| `switching` does not count it as leaving. | That phase waits until the writers of a leaving node are idle. |
+| It keeps its old replicas in `dropping`. | They hold the catalog for a restart, and it gets them back in the next layout. |
+
+## A removal beside a suspension
+
+`switching` waited until the mirrored commits of a dead node were published. One that depends on a commit of a suspended node, or follows a gap, needs that node. Sealing without it would void
+writes that it may hold. So the phase stops waiting after 15 s, and the mirrors keep those commits. The notice about the suspended node lasts as long as they are invisible.
+
 ## What remains
 
-- A returning node refuses clients until it is in the layout again. It could serve from its old replicas, but those get no pushes.
-- If it returns between `duplicating` and `dropping` of its own rebuild, it drops its replicas and copies them again.
-- The seal of a lost log needs every member. So while one node is suspended, the removal of a dead one with a gap in its mirrored commits stays in `switching`.
+A returning node answers no query until it is in the layout again. It could coordinate them, but scans of replicated tables and the catalog at a cut need a local replica.

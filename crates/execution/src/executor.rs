@@ -203,8 +203,9 @@ impl Executor {
         cut: &Cut,
         deadline: ReadDeadline,
     ) -> SqlResult<TableSnapshot> {
-        let timeout = deadline.limit_timeout(CUT_TIMEOUT);
-        self.replication.catch_up_to_cut(partition, &cut.vector, timeout).await?;
+        self.replication
+            .catch_up_by_deadline(partition, &cut.vector, CUT_TIMEOUT, deadline)
+            .await?;
         self.snapshots.get_or_build(partition, schema, cut, || {
             self.replication.get_storage().read_snapshot(partition, schema, &cut.vector)
         })
@@ -219,9 +220,7 @@ impl Executor {
         deadline: ReadDeadline,
     ) -> SqlResult<TableSnapshot> {
         for cut in cuts {
-            self.replication
-                .catch_up_to_cut(partition, cut, deadline.limit_timeout(CUT_TIMEOUT))
-                .await?;
+            self.replication.catch_up_by_deadline(partition, cut, CUT_TIMEOUT, deadline).await?;
         }
         self.replication.get_storage().read_row_difference(partition, schema, cuts[0], cuts[1])
     }

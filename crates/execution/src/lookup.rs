@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::try_join_all;
-use futures::stream::{self};
+use futures::future::{pending, ready, try_join_all};
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use rumordb_network::TrafficClass;
 use rumordb_replication::service::ask_replicas;
 use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan};
@@ -43,6 +44,10 @@ const READ_GROWTH_FACTOR: usize = 8;
 /// How late a request is when [`wait_for_outage`] sends its first probes.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// This long after its timeout, a request that one replica has refused probes the others. It fails unless
+/// one answers within [`LAST_PROBE_TIMEOUT`].
+const REFUSAL_MARGIN: Duration = Duration::from_millis(300);
+const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 /// The longest wait for a replica that answers probes. It may be applying a large commit.
 const HEALTHY_CLUSTER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -197,8 +202,12 @@ async fn read_partition_rows(
 ) -> SqlResult<Rows> {
     let replicas = executor.rank_replicas(read_plan, request.partition);
     let (network, message) = (executor.get_network(), encode_message(&request));
-    let call_node =
-        |node| network.call_service(node, TrafficClass::Query, LOOKUP_SERVICE, message.clone());
+    let awaited_nodes = &Mutex::new(BTreeSet::from_iter(replicas.iter().copied()));
+    let replica_count = replicas.len();
+    let call_node = |node| {
+        let call = network.call_service(node, TrafficClass::Query, LOOKUP_SERVICE, message.clone());
+        call.inspect_ok(move |_| _ = awaited_nodes.lock().remove(&node))
+    };
     let mut cause = None;
     let accept_response = |response: Bytes| match decode_message::<SqlResult<Rows>>(&response) {
         Ok(Ok(rows)) if (1..=request.keys.len()).contains(&rows.len()) => Some(rows),
@@ -214,10 +223,27 @@ async fn read_partition_rows(
         sleep(PROBE_DELAY + expected_time).await;
         wait_for_outage(executor, read_plan, request.partition).await;
     };
+    // The refusal of a replica behind a saturated link can take many seconds to arrive.
+    let silence = async {
+        sleep(request.timeout + REFUSAL_MARGIN).await;
+        let nodes = awaited_nodes.lock().clone();
+        let mut probes =
+            FuturesUnordered::from_iter(nodes.iter().map(|&node| probe_node(network, node, None)))
+                .filter(|result| ready(result.is_ok()));
+        if nodes.len() == replica_count
+            || matches!(
+                timeout_at(Instant::now() + LAST_PROBE_TIMEOUT, probes.next()).await,
+                Ok(Some(_))
+            )
+        {
+            pending().await
+        }
+    };
     let rows = tokio::select! {
         biased;
         rows = ask_replicas(replicas, timeout, call_node, accept_response, suspect_node) => rows,
         () = outage, if stops_at_outage => None,
+        () = silence, if !stops_at_outage => None,
     };
     let table_names = std::slice::from_ref(&request.schema.name);
     rows.ok_or_else(|| {

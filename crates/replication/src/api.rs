@@ -147,7 +147,8 @@ impl CutCompleteness {
 pub struct ReadDeadline(Option<Instant>);
 
 impl ReadDeadline {
-    const TIMEOUT: Duration = Duration::from_millis(8500);
+    /// The time from the start of a statement to its deadline.
+    pub const TIMEOUT: Duration = Duration::from_millis(8500);
     /// A statement that is older than this was not waiting, but working or paused.
     const MAX_LIMITED_AGE: Duration = Duration::from_secs(10);
     /// A wait that starts near the deadline still has the time for a round trip.

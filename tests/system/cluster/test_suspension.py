@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from support.cluster import fetch_rows, fetch_value, get_node_paths, is_ready, run_admin, wait_until
-from support.connections import connect_with_token
+from support.connections import connect_with_token, fetch_rows_or_sqlstate
 from support.erasure import find_files
 from support.node_states import wait_for_equal_digests, wait_for_node_state
 
@@ -94,6 +94,36 @@ def test_suspended_node_returns_with_its_unsent_writes(start_cluster):
         assert fetch_value(connection, "SELECT count(*) FROM sales") == 1300
     assert fetch_rows(majority, "SELECT * FROM system.conflicts") == []
     wait_until(lambda: fetch_rows(majority, replica_query) == first_replicas)
+
+
+def test_returning_node_takes_writes_before_it_has_replicas(start_cluster):
+    """The stopped node n4 keeps the layout change of the return from finishing."""
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    cluster.run_statements(*CREATE_SALES)
+    majority = connect_with_token(cluster, 0)
+    cluster.partition_nodes(5)
+    suspend_node(cluster, majority, 5)
+    majority.execute("CREATE TABLE returns (id int PRIMARY KEY, amount int)")
+    cluster.kill_nodes(4)
+    cluster.heal_partition()
+    wait_until(lambda: not is_ready(cluster.nodes[5]), 60, "n5 has learned of its suspension")
+
+    returning = cluster.connect(5)
+    returning.execute("INSERT INTO sales VALUES (1001, 'new')")
+    returning.execute("UPDATE sales SET note = 'changed' WHERE id = 1")
+    returning.execute("DELETE FROM sales WHERE id = 2")
+    returning.execute("INSERT INTO returns VALUES (1, 5)")
+    returning.execute("INSERT INTO returns VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET amount = 6")
+    with returning.cursor().copy("COPY returns FROM STDIN") as copy:
+        copy.write_row((2, 7))
+    assert fetch_rows_or_sqlstate(returning, "SELECT count(*) FROM sales") == "58R01"
+
+    cluster.start_nodes()
+    wait_for_return(cluster, majority, 5)
+    query = "SELECT id, note FROM sales WHERE id IN (1, 2, 1001) ORDER BY id"
+    assert fetch_rows(returning, query) == [(1, "changed"), (1001, "new")]
+    assert fetch_rows(returning, "SELECT * FROM returns ORDER BY id") == [(1, 6), (2, 7)]
+    assert fetch_rows(returning, "SELECT * FROM system.conflicts") == []
 
 
 def test_region_cut_suspends_nobody(start_cluster):

@@ -248,7 +248,9 @@ impl Query {
                     return start_work(cluster, node);
                 }
                 let (vector, timeout) = (self.cut.vector.clone(), CUT_TIMEOUT);
-                let request = Request::CatchUpToCut { partition, vector, timeout };
+                let decision_timeout = rumordb_replication::ReadDeadline::TIMEOUT;
+                let request =
+                    Request::CatchUpToCut { partition, vector, timeout, decision_timeout };
                 AttemptState::WaitingForCut(cluster.send_request(node, request))
             }
             AttemptState::WaitingForCut(request) => match cluster.responses.remove(&request) {

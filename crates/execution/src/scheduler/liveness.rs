@@ -48,6 +48,8 @@ struct NodeLiveness {
     is_suspected: bool,
     /// When this query found the node unresponsive. `None` if only an earlier one did.
     failed_at: Option<Duration>,
+    /// When the node last answered after it had failed.
+    recovered_at: Option<Duration>,
     /// Whether the network reported the last probe as failed.
     has_failed_probe: bool,
     /// Whether the node was sent a task.
@@ -72,6 +74,13 @@ impl Liveness {
 
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_none_or(|state| !state.is_suspected)
+    }
+
+    /// Returns whether `node` has been responsive since `time`.
+    pub fn is_responsive_since(&self, time: Duration, node: NodeId) -> bool {
+        self.nodes
+            .get(&node)
+            .is_none_or(|state| !state.is_suspected && state.recovered_at < Some(time))
     }
 
     /// Returns whether `node` has been unresponsive for so long that the query stops waiting for it.
@@ -102,6 +111,7 @@ impl Liveness {
     /// Records that a message from `node` arrived.
     pub fn record_contact(&mut self, now: Duration, node: NodeId) {
         let state = self.nodes.entry(node).or_default();
+        state.recovered_at = state.failed_at.map(|_| now).or(state.recovered_at);
         (state.is_suspected, state.failed_at, state.checked_at) = (false, None, now);
     }
 

@@ -29,6 +29,13 @@ use crate::StageIndex;
 use crate::executor::CUT_TIMEOUT;
 use crate::sink::build_interruption_error;
 
+/// A replica that refuses sooner has not waited for the cut.
+const MIN_WAIT_TIME: Duration = Duration::from_millis(250);
+/// The time after the deadline that the last retries have to complete.
+const RETRY_MARGIN: Duration = Duration::from_millis(700);
+/// An attempt that has run for this long on a responsive node may outlast the deadline after a refusal.
+const STEADY_ATTEMPT_TIME: Duration = Duration::from_secs(4);
+
 /// Identifies a task within its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskId {
@@ -150,6 +157,7 @@ pub struct Scheduler {
     attempt_tasks: Vec<TaskId>,
     actions: Vec<Action>,
     failure: Option<QueryFailure>,
+    has_checked_deadline: bool,
 }
 
 impl Scheduler {
@@ -169,6 +177,7 @@ impl Scheduler {
             attempt_tasks: vec![],
             actions: vec![],
             failure: None,
+            has_checked_deadline: false,
         };
         let tasks: Vec<_> =
             scheduler.list_tasks().filter(|&id| scheduler.get_candidates(id).is_empty()).collect();
@@ -252,6 +261,9 @@ impl Scheduler {
                     && !self.stages[id.stage].descriptor.has_sink
                     && now + CUT_TIMEOUT <= self.liveness.deadline;
                 let task = self.get_task_mut(id);
+                if now >= started_at + MIN_WAIT_TIME && error.state == SqlState::DATA_UNAVAILABLE {
+                    task.wait_error = Some(error.clone());
+                }
                 if std::mem::replace(&mut task.was_refused, true) || !can_wait_again {
                     task.refusals.push((node, error));
                 }
@@ -316,6 +328,7 @@ impl Scheduler {
             }
         }
         self.check_availability(now, &demand, &mut watched_nodes)?;
+        self.check_deadline(now, &demand)?;
         watched_nodes.extend(self.list_awaited_nodes());
         self.liveness.send_probes(now, watched_nodes, &mut self.actions);
         Ok(std::mem::take(&mut self.actions))
@@ -480,6 +493,30 @@ impl Scheduler {
             |&&id: &&TaskId| list_nodes(id).all(|node| self.liveness.is_unavailable(now, node));
         let Some(&failed_task) = tasks.iter().find(is_given_up) else { return Ok(()) };
         let cause = self.get_task(failed_task).refusals.last().map(|(_, error)| error.clone());
+        Err(self.failure.insert(QueryFailure::Unavailable { tasks, cause }).clone())
+    }
+
+    /// Fails the query just after its deadline if a replica has waited in vain for a task, and no other is
+    /// steadily running it. Retries over a failing link would otherwise delay the error by their timeouts.
+    fn check_deadline(&mut self, now: Duration, demand: &[Vec<bool>]) -> Result<(), QueryFailure> {
+        if now < self.liveness.deadline.saturating_add(RETRY_MARGIN)
+            || std::mem::replace(&mut self.has_checked_deadline, true)
+        {
+            return Ok(());
+        }
+        let time = now.saturating_sub(STEADY_ATTEMPT_TIME);
+        let is_steady = |attempt: &Attempt| {
+            attempt.started_at <= time && self.liveness.is_responsive_since(time, attempt.node)
+        };
+        let is_overdue = |&id: &TaskId| {
+            let task = self.get_task(id);
+            demand[id.stage][id.index]
+                && task.wait_error.is_some()
+                && !task.attempts.iter().any(is_steady)
+        };
+        let tasks: Vec<_> = self.list_tasks().filter(is_overdue).collect();
+        let Some(&first_task) = tasks.first() else { return Ok(()) };
+        let cause = self.get_task(first_task).wait_error.clone();
         Err(self.failure.insert(QueryFailure::Unavailable { tasks, cause }).clone())
     }
 

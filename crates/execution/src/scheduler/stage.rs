@@ -39,6 +39,8 @@ pub(super) struct TaskState {
     pub output: Option<Output>,
     pub has_started: bool,
     pub was_refused: bool,
+    /// The last error of a replica that has waited for the cut in vain.
+    pub wait_error: Option<SqlError>,
     /// Whether an attempt has run out of memory. A second one fails the query.
     pub has_lacked_memory: bool,
     /// The nodes that cannot run the task.

@@ -25,6 +25,7 @@ use self::event_loop::{EventLoop, Input, InputSender};
 pub use self::priority::ThreadPriority;
 use self::threads::Threads;
 use self::transport::Transport;
+use crate::ReadDeadline;
 use crate::batch::{PreparedCommit, check_commit_size};
 use crate::disk_reserve::{DiskAdmission, DiskReservation};
 use crate::layout_state::build_refusal;
@@ -306,16 +307,45 @@ impl Replication {
     }
 
     /// Waits as [`Self::wait_for_cut`] does, and beyond `timeout` for as long as the replica is
-    /// catching up from reachable nodes.
+    /// catching up from reachable nodes. If it is at `timeout`, the wait also outlasts short outages of them.
     pub async fn catch_up_to_cut(
         &self,
         partition: PartitionId,
         vector: &VersionVector,
         timeout: Duration,
     ) -> SqlResult<()> {
+        self.request_catch_up(partition, vector, timeout, timeout).await
+    }
+
+    /// Does the same for a read that has other replicas to try after `timeout`. It decides at `deadline`.
+    pub async fn catch_up_by_deadline(
+        &self,
+        partition: PartitionId,
+        vector: &VersionVector,
+        timeout: Duration,
+        deadline: ReadDeadline,
+    ) -> SqlResult<()> {
+        let [timeout, decision_timeout] =
+            [timeout, ReadDeadline::TIMEOUT].map(|timeout| deadline.limit_timeout(timeout));
+        self.request_catch_up(partition, vector, timeout, decision_timeout).await
+    }
+
+    async fn request_catch_up(
+        &self,
+        partition: PartitionId,
+        vector: &VersionVector,
+        timeout: Duration,
+        decision_timeout: Duration,
+    ) -> SqlResult<()> {
         if !self.covers_vector(partition, vector) {
-            self.send_request(Request::CatchUpToCut { partition, vector: vector.clone(), timeout })
-                .await?;
+            let vector = vector.clone();
+            self.send_request(Request::CatchUpToCut {
+                partition,
+                vector,
+                timeout,
+                decision_timeout,
+            })
+            .await?;
         }
         Ok(())
     }

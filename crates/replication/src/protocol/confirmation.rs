@@ -122,7 +122,8 @@ impl Protocol {
                 hiding_commits.meet(&self.view.build_minimum_vector());
                 hiding_commits.meet(&self.replicas.build_read_vector(context, frontier));
                 confirmations.transaction_bound.iter().for_each(|bound| hiding_commits.meet(bound));
-                if self.recovery.is_ready() {
+                // A resuming node takes writes, and no replica keeps its catalog current.
+                if self.recovery.is_ready() && !context.topology.is_resuming(context.node) {
                     confirmations.send_reply(context, sender, id, hiding_commits);
                 }
             }

@@ -7,6 +7,10 @@
 //!
 //! A read fails only if data is unreachable. So it waits beyond its timeout while reachable nodes hold
 //! all that its replica lacks (`sources`), unless the replica stops making progress, or its disk hangs.
+//!
+//! A failure is due within 10 s, so the read *decides* at the deadline of its statement. Until then it fails at
+//! the first silence of its sources. Afterwards it outlasts the silences of a saturated link. A wait for a
+//! large commit has no such decision.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +36,9 @@ const SOURCE_SEARCH_TIME: Duration = Duration::from_secs(1);
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The same while a large commit is on its way, or storage is busy.
 const BUSY_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long a read that has decided to wait does so without progress, while its sources are silent.
+const SILENT_SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct CutWaiters {
@@ -60,18 +67,22 @@ struct Waiter {
     deadline: Duration,
     /// Whether the wait continues after `deadline` while the replica catches up.
     is_extensible: bool,
+    decision_time: Duration,
+    /// Whether the replica was catching up at `decision_time`.
+    has_decided: bool,
     /// The number of missing commits at the last check, and when it last fell.
     progress: (u64, Duration),
 }
 
 impl CutWaiters {
+    /// With a `decision_timeout`, the wait continues after `timeout` while the replica catches up.
     pub fn add_waiter(
         &mut self,
         context: &Context,
         request: RequestId,
         (partition, vector): (PartitionId, &VersionVector),
         timeout: Duration,
-        is_extensible: bool,
+        decision_timeout: Option<Duration>,
     ) {
         let (pull_time, deadline) =
             (context.now + DEMAND_TIMEOUT, context.now.saturating_add(timeout));
@@ -84,7 +95,9 @@ impl CutWaiters {
             search_time: (deadline.saturating_sub(SOURCE_SEARCH_TIME))
                 .clamp(pull_time, context.now + SOURCE_SEARCH_TIME),
             deadline,
-            is_extensible,
+            is_extensible: decision_timeout.is_some(),
+            decision_time: context.now.saturating_add(decision_timeout.unwrap_or_default()),
+            has_decided: false,
             progress: (u64::MAX, context.now),
         });
     }
@@ -205,20 +218,26 @@ impl CutWaiters {
 impl Waiter {
     /// Returns whether the replica, which has `held`, will get all missing commits.
     fn is_catching_up(
-        &self,
+        &mut self,
         context: &mut Context,
         held: &VersionVector,
         sources: &Sources,
         is_storage_busy: bool,
     ) -> bool {
         let is_bulk = self.missing.iter().any(|&(origin, _)| Lane::of_origin(origin) == Lane::Bulk);
-        let stall_timeout =
-            if is_bulk || is_storage_busy { BUSY_STALL_TIMEOUT } else { STALL_TIMEOUT };
-        self.is_extensible
-            && !context.is_due(self.progress.1 + stall_timeout)
-            && sources
-                .compute_reachable_vector(self.partition, held)
-                .covers(&self.missing.iter().copied().collect())
+        let is_reachable = sources
+            .compute_reachable_vector(self.partition, held)
+            .covers(&self.missing.iter().copied().collect());
+        let has_progress = is_storage_busy || context.now < self.progress.1 + STALL_TIMEOUT;
+        self.has_decided |=
+            context.is_due(self.decision_time) && is_reachable && has_progress && !is_bulk;
+        let stall_timeout = match (self.has_decided, is_reachable) {
+            (false, false) => return false,
+            (false, true) if !is_bulk && !is_storage_busy => STALL_TIMEOUT,
+            (true, false) => SILENT_SOURCE_TIMEOUT,
+            (_, true) => BUSY_STALL_TIMEOUT,
+        };
+        !context.is_due(self.progress.1 + stall_timeout)
     }
 
     fn has_other_replica(&self, context: &Context) -> bool {
@@ -253,14 +272,11 @@ impl Waiter {
                     .iter()
                     .map(|&(origin, sequence)| sequence - replica.vector.get_sequence(origin));
                 self.progress = self.progress.min((gaps.fold(0, u64::saturating_add), context.now));
+                let is_busy = replicas.has_queued_deltas();
                 if !context.is_due(self.deadline)
-                    || !(is_disk_hung && self.has_other_replica(context))
-                        && self.is_catching_up(
-                            context,
-                            &replica.vector,
-                            sources,
-                            replicas.has_queued_deltas(),
-                        )
+                    || self.is_extensible
+                        && !(is_disk_hung && self.has_other_replica(context))
+                        && self.is_catching_up(context, &replica.vector, sources, is_busy)
                 {
                     return false;
                 }

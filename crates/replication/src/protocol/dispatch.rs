@@ -65,7 +65,7 @@ impl Protocol {
                 context.send_response(id, Ok(Response::Finished));
             }
             Request::WaitForCut { partition, vector, timeout } => {
-                self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, false);
+                self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, None);
             }
             Request::TrustEmptyDisk => {
                 self.recovery.trust_empty_disk();
@@ -95,8 +95,14 @@ impl Protocol {
                 });
                 context.send_response(id, Ok(Response::DeferredCommits(commits.collect())));
             }
-            Request::CatchUpToCut { partition, vector, timeout } => {
-                self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, true);
+            Request::CatchUpToCut { partition, vector, timeout, decision_timeout } => {
+                self.cut_waiters.add_waiter(
+                    context,
+                    id,
+                    (partition, &vector),
+                    timeout,
+                    Some(decision_timeout),
+                );
             }
             Request::AnnounceWriter(client) => {
                 self.writers[Lane::Live as usize].get_remote_mirror().anticipate_commit(context);

@@ -79,8 +79,17 @@ pub enum Request {
     TruncateLogs,
     DiscardVoidCommits(Seals),
     Commit(PreparedCommit),
-    CatchUpToCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
-    WaitForCut { partition: PartitionId, vector: VersionVector, timeout: Duration },
+    CatchUpToCut {
+        partition: PartitionId,
+        vector: VersionVector,
+        timeout: Duration,
+        decision_timeout: Duration,
+    },
+    WaitForCut {
+        partition: PartitionId,
+        vector: VersionVector,
+        timeout: Duration,
+    },
     AnnounceWriter(ClientId),
     AnticipateCommit(Option<ClientId>),
     FetchClientToken(ClientId),
@@ -89,7 +98,10 @@ pub enum Request {
     TrustEmptyDisk,
     ConfirmFrontier(ConfirmationRequest),
     SetTransactionBound(VersionVector),
-    WaitUntilVisible { vector: VersionVector, timeout: Duration },
+    WaitUntilVisible {
+        vector: VersionVector,
+        timeout: Duration,
+    },
 }
 
 /// The result of a successful request.

@@ -540,7 +540,7 @@ impl Protocol {
             .chain(self.recovery.get_forgotten_commits().iter());
         self.sealer.advance_searches(context, seals, known_commits, gossiper.get_frontier());
         // Like an unreachable node, one that cannot write adds a notice and delays nobody.
-        let is_exempt = checkpointer.is_disk_unusable(context) || !self.view.is_serving();
+        let is_exempt = checkpointer.is_disk_unusable(context) || !self.view.is_in_query_layout();
         let readable = (!is_exempt).then_some(&*checkpointer.visible.readable.frontier);
         self.visibility.answer_requests(context, readable, self.replicas.get_common_vector());
         self.visibility.advance_waiters(context, gossiper.get_state());

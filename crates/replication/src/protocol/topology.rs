@@ -216,9 +216,17 @@ impl Topology {
         successor.unwrap_or(origin.get_node())
     }
 
-    /// Fails unless `node` stores a partition that queries read, and so has the catalog.
+    /// Returns whether `node` has been suspended, and does not yet store a partition that queries read again.
+    /// Like a recovering node, it takes writes and answers no query.
+    pub(crate) fn is_resuming(&self, node: NodeId) -> bool {
+        self.query_layout.get_node(node).is_none()
+            && self.state.get_role(node) == Some(MemberRole::Active)
+            && self.state.has_been_suspended(node)
+    }
+
+    /// Fails unless `node` takes writes: it stores a partition that queries read, or is resuming.
     pub(crate) fn check_serving(&self, node: NodeId) -> SqlResult<()> {
-        if self.query_layout.get_node(node).is_some() {
+        if self.query_layout.get_node(node).is_some() || self.is_resuming(node) {
             return Ok(());
         }
         Err(self.build_refusal(node, self.state.get_role(node).unwrap_or(MemberRole::Active)))

@@ -53,7 +53,8 @@ pub struct View {
     node: NodeId,
     topology: Arc<Topology>,
     is_recovered: bool,
-    is_serving: bool,
+    /// Whether the node stores a partition that queries read.
+    is_in_query_layout: bool,
     /// The members that have confirmed the layout state.
     confirmed: NodeSet,
     states: NodeStates,
@@ -125,7 +126,7 @@ impl View {
             unreplicated_commit_count: 0,
             lacks_remote_mirror: false,
             unverified_disk: None,
-            is_serving: context.topology.query_layout.get_node(context.node).is_some(),
+            is_in_query_layout: context.topology.query_layout.get_node(context.node).is_some(),
             confirmed: gossip.layout.confirmed.clone(),
             freeze_time: checkpointer.freeze_time,
             is_disk_hung: checkpointer.is_disk_hung,
@@ -153,7 +154,7 @@ impl View {
 
     /// Returns whether the node has compared its disk with its peers and may choose cuts.
     pub fn is_ready(&self) -> bool {
-        self.is_recovered && self.is_serving
+        self.is_recovered && self.is_in_query_layout
     }
 
     /// Returns whether the node is ready, and another node may now be stopped or lose its disk.
@@ -165,13 +166,13 @@ impl View {
         self.is_recovered
     }
 
-    pub(super) fn is_serving(&self) -> bool {
-        self.is_serving
+    pub(super) fn is_in_query_layout(&self) -> bool {
+        self.is_in_query_layout
     }
 
     /// Fails with SQLSTATE 57P03 if the node takes no statements, because it joins or leaves.
     pub fn check_serving(&self) -> SqlResult<()> {
-        if self.is_serving { Ok(()) } else { self.topology.check_serving(self.node) }
+        if self.is_in_query_layout { Ok(()) } else { self.topology.check_serving(self.node) }
     }
 
     /// Returns the layout state that the node has adopted.
@@ -353,6 +354,10 @@ impl View {
             _ if self.states.recovering.contains(self.node) => {
                 let node = self.topology.get_node_name(self.node);
                 Some(format!("node {node} is recovering from an old or empty disk"))
+            }
+            _ if self.topology.is_resuming(self.node) => {
+                let node = self.topology.get_node_name(self.node);
+                Some(format!("node {node} is returning from a suspension"))
             }
             _ => None,
         }

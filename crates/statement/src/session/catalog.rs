@@ -41,9 +41,11 @@ impl Session {
         let network = self.node.replication.get_network();
         let layout = network.get_layout();
         let partition = layout.list_node_partitions(network.get_node_id()).next();
-        partition.map(|partition| partition.id).ok_or_else(|| {
-            SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node stores no partition")
-        })
+        if let Some(partition) = partition {
+            return Ok(partition.id);
+        }
+        self.node.replication.check_serving()?;
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, "this node stores no partition"))
     }
 
     /// Unless the statement's catalog includes `version`, the DDL on `names` in its cut, waits for
@@ -114,15 +116,15 @@ impl Session {
     /// Waits briefly until a local replica, and so the catalog, covers the token. If it does not,
     /// merges the catalog of a peer.
     pub(super) async fn synchronize_catalog(&mut self) {
-        if let Ok(partition) = self.get_catalog_partition() {
-            let replication = &self.node.replication;
-            // A read checks its names in any case, and a write must not wait longer.
-            let arrival =
-                replication.wait_for_cut(partition, &self.token.vector, TOKEN_TIMEOUT).await;
-            self.catalog_sync.is_lagging = arrival.is_err();
-            if arrival.is_err() {
-                let _ = tokio::time::timeout(TOKEN_TIMEOUT, fetch_peer_catalog(replication)).await;
-            }
+        let replication = &self.node.replication;
+        // A read checks its names in any case, and a write must not wait longer.
+        let arrival = match self.get_catalog_partition() {
+            Ok(id) => replication.wait_for_cut(id, &self.token.vector, TOKEN_TIMEOUT).await,
+            Err(error) => Err(error),
+        };
+        self.catalog_sync.is_lagging = arrival.is_err();
+        if arrival.is_err() {
+            let _ = tokio::time::timeout(TOKEN_TIMEOUT, fetch_peer_catalog(replication)).await;
         }
         self.catalog_sync.is_due = false;
     }
@@ -158,13 +160,14 @@ impl Session {
         version: &VersionVector,
         cause: &str,
     ) -> SqlResult<()> {
-        let (replication, partition) = (&self.node.replication, self.get_catalog_partition()?);
+        let replication = &self.node.replication;
         let storage = replication.get_storage();
         let is_lagging = || !storage.get_catalog().get_version().covers(version);
         if is_lagging() {
             let _ = tokio::time::timeout(TOKEN_TIMEOUT, fetch_peer_catalog(replication)).await;
         }
         if is_lagging() {
+            let partition = self.get_catalog_partition()?;
             let timeout = self.snapshot.deadline.limit_timeout(DDL_TIMEOUT);
             let arrival = replication.catch_up_to_cut(partition, version, timeout).await;
             arrival.map_err(|error| build_lag_error(cause, &error))?;

@@ -211,7 +211,8 @@ impl Session {
         let (view, own_node) = (replication.get_view(), replication.get_network().get_node_id());
         let unpublished = subtract_vector(&commits, &view.get_readable_cut().vector);
         let read_plan = self.build_fixed_read_plan(&Cut::default());
-        let replicas = read_plan.get_replicas(read_plan.choose_local_partition(own_node));
+        let partition = read_plan.choose_local_partition(own_node);
+        let replicas = read_plan.get_replicas(partition);
         let unanswered_nodes = self.missing_ddl.unanswered_nodes.as_deref();
         let is_reachable = |node: &NodeId| {
             *node != own_node
@@ -225,7 +226,9 @@ impl Session {
         if replicas.is_empty() {
             // The read plan of a node that is not ready has no replicas.
             let layout = &read_plan.layout;
-            nodes.extend(layout.list_node_partitions(own_node).flat_map(|own| &own.replicas));
+            let partitions =
+                layout.list_node_partitions(own_node).chain(layout.get_partition(partition));
+            nodes.extend(partitions.flat_map(|partition| &partition.replicas));
         }
         let nodes = nodes.into_iter().unique().filter(is_reachable).collect_vec();
         let timeout = match unanswered_nodes {

@@ -138,6 +138,7 @@ impl FaultContext<'_> {
             Request::Backup => {
                 let has_cause = self.may_lack_data()
                     || self.has_own_fault(FaultKind::ends_process)
+                    || self.may_be_resuming()
                     || self.may_be_outside_layout();
                 (!has_cause).then_some(Promise::Backups)
             }
@@ -168,10 +169,11 @@ impl FaultContext<'_> {
                 )
             );
         // A node without its disk must not answer queries. It takes writes if a peer can supply the
-        // catalog.
+        // catalog. One that returns from a suspension takes all writes.
         let is_recovering = code == DATA_UNAVAILABLE
-            && self.has_own_fault(FaultKind::affects_disk)
-            && (runs_query || !self.has_reachable_peer());
+            && ((self.has_own_fault(FaultKind::affects_disk)
+                && (runs_query || !self.has_reachable_peer()))
+                || (runs_query && self.may_be_resuming()));
         // The failed statement is the last one that was sent.
         let start_time = self.operation.query_start_times.last();
         let times = *start_time.unwrap_or(&self.operation.start_time)..self.operation.end_time;
@@ -360,15 +362,25 @@ impl FaultContext<'_> {
         change.end_time.is_some_and(|time| time < self.earliest_time)
     }
 
-    /// Returns whether the node is joining, returning or draining, or was added and has lost its disk.
+    /// Returns whether the node is joining or draining, or was added and has lost its disk.
     fn may_be_outside_layout(&self) -> bool {
         self.history.layout_changes.iter().any(|change| {
             let has_lost_layout =
                 change.action == LayoutAction::Add && self.has_own_fault(FaultKind::affects_disk);
             change.nodes.contains(&self.operation.node)
-                && change.action != LayoutAction::Suspend
+                && !matches!(change.action, LayoutAction::Suspend | LayoutAction::Resume)
                 && change.start_time <= self.operation.end_time
                 && (!self.has_ended(change) || has_lost_layout)
+        })
+    }
+
+    /// Returns whether the node has returned from a suspension, and may not have its replicas yet.
+    fn may_be_resuming(&self) -> bool {
+        self.history.layout_changes.iter().any(|change| {
+            change.action == LayoutAction::Resume
+                && change.nodes.contains(&self.operation.node)
+                && change.start_time <= self.operation.end_time
+                && !self.has_ended(change)
         })
     }
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rumordb_replication::protocol::{Request, RequestId, Response};
-use rumordb_replication::{ConfirmationRequest, FrontierConfirmation};
-use rumordb_simulator::cluster::Cluster;
+use rumordb_replication::protocol::{Lane, Request, RequestId, Response};
+use rumordb_replication::worker::Role;
+use rumordb_replication::{ConfirmationRequest, FrontierConfirmation, LayoutRequest};
+use rumordb_simulator::cluster::{Cluster, list_names};
 use rumordb_simulator::history::{BASKET, History};
 use rumordb_types::{CommitId, Cut, NodeId, VersionVector};
 
@@ -47,6 +48,30 @@ fn wait_for_confirmation(cluster: &mut Cluster, id: RequestId) -> FrontierConfir
 fn confirm_frontier(cluster: &mut Cluster, commits: &VersionVector) -> FrontierConfirmation {
     let id = start_confirmation(cluster, commits, false);
     wait_for_confirmation(cluster, id)
+}
+
+/// It takes writes by a catalog that lacks the hiding commit.
+#[test]
+fn node_that_returns_from_a_suspension_blocks_until_it_has_replicas() {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    cluster.partition_nodes(&[LAST]);
+    cluster.run_for(10 * SECOND);
+    let request = Request::ChangeLayout(LayoutRequest::SuspendNodes(list_names(&[LAST])));
+    cluster.execute_request(FIRST, request).unwrap();
+    cluster.run_for(20 * SECOND);
+    let hiding_commit = commit_at_node(&mut cluster, &mut history, FIRST);
+    cluster.run_for(5 * SECOND);
+    cluster.worker_delays.insert((Lane::Bulk, Role::Supply), 60 * SECOND);
+    cluster.worker_delays.insert((Lane::Live, Role::Layout), 10 * SECOND);
+    cluster.faults.broken_links.clear();
+    cluster.run_until("the node has adopted the layout", 60 * SECOND, |cluster| {
+        !cluster.get_view(LAST).unwrap().is_ready()
+    });
+    let blocked = confirm_frontier(&mut cluster, &hiding_commit);
+    assert_eq!(blocked.blocking_nodes, BTreeSet::from([LAST]));
+    cluster.worker_delays.clear();
+    history.check_convergence(&mut cluster);
+    assert_eq!(confirm_frontier(&mut cluster, &hiding_commit).blocking_nodes, BTreeSet::new());
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use rumordb_replication::WriteOrder;
 use rumordb_replication::protocol::{Lane, Request};
 use rumordb_replication::worker::Role;
+use rumordb_simulator::cluster::{Cluster, FailureDetector};
 use rumordb_simulator::history::{BASKET, History, LOAD};
+use rumordb_simulator::node::Options;
 use rumordb_simulator::tables::build_definition;
 use rumordb_types::{Cut, NodeId, PartitionId, SqlState};
 
@@ -100,6 +102,17 @@ fn ddl_never_enters_the_overflow_origin_behind_a_deferred_commit() {
 }
 
 #[test]
+fn a_session_that_has_read_one_deferred_commit_does_not_inherit_the_next() {
+    let choose_order = |index| if index < 2 { WriteOrder::Deferred } else { WriteOrder::Known };
+    let (mut cluster, mut history) = (start_cluster(3, 3).0, History::with_orders(choose_order));
+    let first = history.execute_write(&mut cluster, SHARED_NODE, &Cut::default()).unwrap();
+    let second = history.execute_write(&mut cluster, SHARED_NODE, &first.token).unwrap();
+    let other = history.execute_write(&mut cluster, SHARED_NODE, &first.token).unwrap();
+    assert!(!other.token.vector.contains_commit(second.id));
+    history.check_convergence(&mut cluster);
+}
+
+#[test]
 fn a_slow_large_commit_delays_only_its_own_session_and_fails_no_read() {
     let (mut cluster, mut history) = start_cluster(3, 3);
     cluster.worker_delays.insert((Lane::Bulk, Role::Read), 20 * SECOND);
@@ -112,7 +125,15 @@ fn a_slow_large_commit_delays_only_its_own_session_and_fails_no_read() {
 
     let (partition, vector) = (PartitionId(0), dependent.token.vector);
     cluster
-        .execute_request(FIRST, Request::CatchUpToCut { partition, vector, timeout: 3 * SECOND })
+        .execute_request(
+            FIRST,
+            Request::CatchUpToCut {
+                partition,
+                vector,
+                timeout: 3 * SECOND,
+                decision_timeout: 8 * SECOND,
+            },
+        )
         .unwrap();
 }
 
@@ -122,13 +143,48 @@ fn a_read_that_is_catching_up_fails_soon_after_its_source_becomes_unreachable() 
     cluster.worker_delays.insert((Lane::Bulk, Role::Read), 60 * SECOND);
     let index = history.start_write(&mut cluster, SHARED_NODE, &Cut::default(), LOAD);
     let vector = history.wait_for_outcome(&mut cluster, index).unwrap().token.vector;
-    let request = Request::CatchUpToCut { partition: PartitionId(0), vector, timeout: 3 * SECOND };
+    let request = Request::CatchUpToCut {
+        partition: PartitionId(0),
+        vector,
+        timeout: 3 * SECOND,
+        decision_timeout: 8 * SECOND,
+    };
     let id = cluster.send_request(FIRST, request);
     cluster.run_for(12 * SECOND);
     assert!(!cluster.responses.contains_key(&id));
     cluster.partition_nodes(&cluster.list_region_nodes("r1"));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.responses[&id].0.as_ref().unwrap_err().state, SqlState::DATA_UNAVAILABLE);
+}
+
+/// The link of the source fails for 5 s, at or after the deadline of the read.
+#[test]
+fn a_read_behind_a_flapping_link_fails_by_its_deadline_or_not_at_all() {
+    for (outage_time, is_answered) in [(5 * SECOND, false), (9 * SECOND, true)] {
+        let options =
+            Options { failure_detector: FailureDetector::Production, ..Options::default() };
+        let (mut cluster, mut history) =
+            (Cluster::start_with_options(6, 3, 1, options), History::default());
+        cluster.worker_delays.insert((Lane::Live, Role::Apply), 16 * SECOND);
+        let token =
+            history.execute_write(&mut cluster, SHARED_NODE, &Cut::default()).unwrap().token;
+        let (partition, timeout) = (PartitionId(0), 8 * SECOND);
+        let request = Request::CatchUpToCut {
+            partition,
+            vector: token.vector,
+            timeout,
+            decision_timeout: timeout,
+        };
+        let (id, start_time) = (cluster.send_request(FIRST, request), cluster.now);
+        cluster.run_for(outage_time);
+        cluster.partition_nodes(&cluster.list_region_nodes("r0"));
+        cluster.run_for(5 * SECOND);
+        cluster.faults.broken_links.clear();
+        cluster.run_until("a response", 60 * SECOND, |cluster| cluster.responses.contains_key(&id));
+        let (response, time) = &cluster.responses[&id];
+        assert_eq!(response.is_ok(), is_answered, "{response:?} at {:?}", *time - start_time);
+        assert_eq!(*time > start_time + 10 * SECOND, is_answered, "{:?}", *time - start_time);
+    }
 }
 
 #[test]

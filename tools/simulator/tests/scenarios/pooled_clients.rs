@@ -224,7 +224,12 @@ fn replicas_fetch_the_writes_of_both_sides_through_a_node_that_reaches_both() {
         for partition in cluster.layout.partitions.clone() {
             for &node in &partition.replicas {
                 let (partition, vector) = (partition.id, token.vector.clone());
-                let request = Request::CatchUpToCut { partition, vector, timeout: 3 * SECOND };
+                let request = Request::CatchUpToCut {
+                    partition,
+                    vector,
+                    timeout: 3 * SECOND,
+                    decision_timeout: 8 * SECOND,
+                };
                 cluster.execute_request(node, request).unwrap();
             }
         }

@@ -613,6 +613,11 @@ fn a_log_answers_a_demand_through_a_proxy_while_all_replicas_of_the_set_are_down
     cluster.faults.broken_links.retain(|link| link.0.max(link.1) >= NodeId(3));
     cluster.run_for(3 * SECOND);
     let partition = cluster.layout.list_node_partitions(NodeId(3)).next().unwrap().id;
-    let request = Request::CatchUpToCut { partition, vector, timeout: 3 * SECOND };
+    let request = Request::CatchUpToCut {
+        partition,
+        vector,
+        timeout: 3 * SECOND,
+        decision_timeout: 8 * SECOND,
+    };
     cluster.execute_request(NodeId(3), request).unwrap();
 }

@@ -112,6 +112,7 @@ fn a_node_returns_with_its_writes_in_each_phase() {
                 let plan = choose_cut(&mut cluster, node);
                 assert!(history.check_rows(&cluster, &plan), "node {node} in {phase}");
             }
+            history.execute_write(&mut cluster, ABSENT_NODE, &Cut::default()).unwrap();
             cluster.run_for(200 * MILLISECOND);
         }
         cluster.worker_delays.clear();
@@ -170,6 +171,23 @@ fn suspended_nodes_return_with_the_only_copies_of_their_commits() {
     assert!(absent_nodes.iter().all(|&node| view.is_awaited(node)));
     history.check_convergence(&mut cluster);
     assert!(cluster.seals.is_empty());
+}
+
+/// The commit of the dead node depends on one that only the suspended node has.
+#[test]
+fn a_dead_node_is_removed_beside_a_suspended_one_and_its_commit_survives() {
+    let (mut cluster, mut history) = start_cluster(9);
+    let dead_node = NodeId(4);
+    cluster.partition_nodes(&[ABSENT_NODE]);
+    wait_for_rebuild(&mut cluster, &[ABSENT_NODE], 2 * TIMEOUT);
+    let token = history.execute_write(&mut cluster, ABSENT_NODE, &Cut::default()).unwrap().token;
+    let commit = history.execute_write(&mut cluster, dead_node, &token).unwrap().id;
+    cluster.crash_node(dead_node);
+    cluster.run_for(6 * SECOND);
+    cluster.remove_dead_nodes(FIRST, &[dead_node]).unwrap();
+    wait_for_rebuild(&mut cluster, &[ABSENT_NODE, dead_node], 60 * SECOND);
+    history.check_convergence(&mut cluster);
+    assert!(cluster.get_view(FIRST).unwrap().get_stable_cut().vector.contains_commit(commit));
 }
 
 /// The suspended node has no replica in the layout, but may still answer queries.

@@ -226,6 +226,19 @@ fn replica_set_that_is_lost_shortly_before_the_deadline_is_named_within_ten_seco
 }
 
 #[test]
+fn replicas_behind_a_flapping_link_are_named_within_ten_seconds() {
+    let mut faults = vec![(0, NodeId(3), Condition::Lagging)];
+    for (node, time) in itertools::iproduct!([NodeId(4), NodeId(5)], (0..30_000).step_by(3000)) {
+        let slow = Condition::Running { slowdown: 1000 };
+        faults.extend([(time, node, Condition::Paused), (time + 2000, node, slow)]);
+    }
+    let mut simulation = Simulation::new(build_join_stages(12));
+    simulation.scheduler.set_deadline(Duration::from_millis(8500));
+    assert!(matches!(simulation.run_query(&faults), Err(QueryFailure::Unavailable { .. })));
+    assert!(simulation.now < Duration::from_secs(10), "{:?}", simulation.now);
+}
+
+#[test]
 fn only_reachable_replica_may_catch_up_after_its_first_refusal() {
     let mut faults = vec![(0, NodeId(3), Condition::Lagging), (3000, NodeId(3), HEALTHY)];
     faults.extend([4, 5].map(|index| (0, NodeId(index), Condition::Killed)));

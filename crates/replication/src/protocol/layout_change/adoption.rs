@@ -28,8 +28,9 @@ impl Protocol {
                 }
                 // The next layout may assign a replica to this node again, as after a suspension.
                 let dropped = self.handovers.advance_handovers(context);
-                let has_next_layout =
-                    change.needs_new_target || context.topology.state.target.is_some();
+                let has_next_layout = change.needs_new_target
+                    || context.topology.state.target.is_some()
+                    || context.topology.is_resuming(context.node);
                 if dropped.is_empty() || has_next_layout {
                     return;
                 }

@@ -70,9 +70,13 @@ impl Handovers {
     }
 
     /// Returns whether no handover can end in this layout. One to a dead or suspended node waits for the next.
+    /// A resuming node keeps its replicas for the next layout.
     pub fn is_finished(&self, context: &Context) -> bool {
+        let is_resuming = context.topology.is_resuming(context.node);
         let is_absent = |&node: &NodeId| !context.topology.state.requires_confirmation(node);
-        self.handovers.iter().all(|(_, nodes)| nodes.iter().any(is_absent))
+        self.handovers
+            .iter()
+            .all(|(_, nodes)| (is_resuming && nodes.is_empty()) || nodes.iter().any(is_absent))
     }
 
     pub fn handle_reply(&mut self, sender: NodeId, confirmed: &Handover) {

@@ -56,6 +56,10 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Copying ends when the replicas are at most this far behind the frontier.
 const MAX_COPY_LAG: Duration = Duration::from_secs(5);
 
+/// How long switching waits for the commits of a dead node while a member is suspended. Those that remain
+/// need a commit of that member, or its inventory for a seal. They stay in the logs of their mirrors.
+const DEAD_ORIGIN_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// How often a node checks whether its queries of the old layout have ended.
 const QUERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -333,10 +337,17 @@ impl Protocol {
 
     /// Returns whether the commits are published that this node holds of nodes which take no more.
     fn has_published_departing_origins(&self) -> bool {
-        let is_serving = |node| self.context.topology.query_layout.get_node(node).is_some();
+        let Context { topology, now, .. } = &self.context;
+        let is_serving = |node| topology.check_serving(node).is_ok();
+        let goal_time = self.layout_change.goal.as_ref().map_or(*now, |(_, time)| *time);
+        let is_overdue =
+            !topology.suspended_nodes.is_empty() && *now >= goal_time + DEAD_ORIGIN_TIMEOUT;
         // The commits of a suspended node can follow some that only its disk has.
-        let is_departing =
-            |node| !is_serving(node) && !self.context.topology.state.is_suspended(node);
+        let is_departing = |node| {
+            !(is_serving(node)
+                || topology.state.is_suspended(node)
+                || (is_overdue && topology.state.is_dead(node)))
+        };
         let departing = self.holders.iter().filter(|(origin, _)| is_departing(origin.get_node()));
         let mut ends =
             departing.map(|(&origin, holder)| CommitId { origin, sequence: holder.held.get_end() });

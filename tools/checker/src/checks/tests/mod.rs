@@ -432,6 +432,19 @@ fn finds_write_refused_by_node_that_stays_in_layout() {
 }
 
 #[test]
+fn finds_write_refused_by_node_that_returns_from_a_suspension() {
+    for code in ["57P03", "58R01"] {
+        assert_planted(&[WriteAvailability], |history, is_bad| {
+            add_layout_change(history, LayoutAction::Resume, 0);
+            let operation = add_basket(history, TOKEN_CLIENT, 0, 1);
+            if is_bad {
+                operation.outcome = build_failure(code, "joining");
+            }
+        });
+    }
+}
+
+#[test]
 fn finds_events_that_differ_from_the_bound_of_their_cut() {
     // The sequence of the origin of the expiry in the cut, and the rows.
     for wrong in [(1, &[[1, 10], [2, 20]][..]), (0, &[[2, 20]]), (1, &[]), (1, &[[2, 20], [3, 30]])]
