@@ -12,12 +12,13 @@ use futures::future::{pending, ready, try_join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use rumordb_network::TrafficClass;
+use rumordb_network::{Network, NetworkError, TrafficClass};
 use rumordb_replication::service::ask_replicas;
 use rumordb_replication::{CATCH_UP_CALL_TIMEOUT, CompactCut, NodeState, ReadPlan};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    Distribution, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
+    Distribution, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -45,8 +46,9 @@ const READ_GROWTH_FACTOR: usize = 8;
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// This long after its timeout, a request that one replica has refused probes the others. It fails unless
-/// one answers within [`LAST_PROBE_TIMEOUT`].
+/// one answers [`LAST_PROBE_COUNT`] consecutive probes within [`LAST_PROBE_TIMEOUT`].
 const REFUSAL_MARGIN: Duration = Duration::from_millis(300);
+const LAST_PROBE_COUNT: usize = 3;
 const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 /// The longest wait for a replica that answers probes. It may be applying a large commit.
 const HEALTHY_CLUSTER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -228,7 +230,7 @@ async fn read_partition_rows(
         sleep(request.timeout + REFUSAL_MARGIN).await;
         let nodes = awaited_nodes.lock().clone();
         let mut probes =
-            FuturesUnordered::from_iter(nodes.iter().map(|&node| probe_node(network, node, None)))
+            FuturesUnordered::from_iter(nodes.iter().map(|&node| probe_repeatedly(network, node)))
                 .filter(|result| ready(result.is_ok()));
         if nodes.len() == replica_count
             || matches!(
@@ -254,6 +256,13 @@ async fn read_partition_rows(
             cause,
         )
     })
+}
+
+async fn probe_repeatedly(network: &Network, node: NodeId) -> Result<(), NetworkError> {
+    for _ in 0..LAST_PROBE_COUNT {
+        probe_node(network, node, None).await?;
+    }
+    Ok(())
 }
 
 /// The handler of [`LOOKUP_SERVICE`]. It reads on a blocking thread, because the query threads may

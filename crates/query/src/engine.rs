@@ -198,7 +198,11 @@ impl QueryEngine {
     }
 
     async fn choose_read_plan(&self, request: &QueryRequest) -> SqlResult<ReadPlan> {
-        let mut read_plan = self.executor.get_replication().choose_cut(&request.token).await?;
+        let mut read_plan = self
+            .executor
+            .get_replication()
+            .choose_cut_by_deadline(&request.token, request.deadline)
+            .await?;
         if request.is_cut_fixed {
             // A replica that covers the chosen cut covers the token, which that cut includes.
             read_plan.cut = request.token.clone();

@@ -214,9 +214,22 @@ impl Replication {
     /// SQLSTATE 58R01 if this node is still recovering after a few seconds, or as
     /// [`Self::check_token`] does.
     pub async fn choose_cut(&self, token: &Cut) -> SqlResult<ReadPlan> {
+        self.choose_cut_by_deadline(token, ReadDeadline::default()).await
+    }
+
+    /// Does the same for a statement, whose `deadline` limits the wait for a recovery.
+    pub async fn choose_cut_by_deadline(
+        &self,
+        token: &Cut,
+        deadline: ReadDeadline,
+    ) -> SqlResult<ReadPlan> {
         if !self.view.load().is_ready() {
             self.check_serving()?;
-            wait_excluding_pauses(READINESS_TIMEOUT, self.wait_until_ready()).await;
+            wait_excluding_pauses(
+                deadline.limit_timeout(READINESS_TIMEOUT),
+                self.wait_until_ready(),
+            )
+            .await;
         }
         let view = self.view.load();
         if view.is_ready() {

@@ -99,7 +99,8 @@ impl Session {
             Some(cut) => self.build_fixed_read_plan(cut),
             None if kind == ReadKind::BeforeWrite => replication.choose_lookup_cut(&self.token),
             None => {
-                let plan = replication.choose_cut(&self.token).await?;
+                let plan =
+                    replication.choose_cut_by_deadline(&self.token, self.snapshot.deadline).await?;
                 self.choose_earlier_cut().unwrap_or(plan)
             }
         };
