@@ -52,9 +52,11 @@ def read_dsn(cluster_directory: Path) -> str:
 
 
 @contextmanager
-def run_cluster(cluster_directory: Path, node_count: int, *options: str) -> Iterator[Connection]:
-    """Start or restart a cluster in three regions, and stop it on exit."""
-    size_options = (f"--nodes={node_count}", f"--regions={min(3, node_count)}")
+def run_cluster(
+    cluster_directory: Path, node_count: int, *options: str, region_count: int = 3
+) -> Iterator[Connection]:
+    """Start or restart a cluster, and stop it on exit."""
+    size_options = (f"--nodes={node_count}", f"--regions={min(region_count, node_count)}")
     run_rumordb("cluster", "start", "--data-dir", cluster_directory, *size_options, *options)
     try:
         with connect_to_cluster(cluster_directory) as connection:
@@ -64,9 +66,13 @@ def run_cluster(cluster_directory: Path, node_count: int, *options: str) -> Iter
 
 
 @contextmanager
-def start_cluster(cluster_directory: Path, node_count: int, *options: str) -> Iterator[Connection]:
+def start_cluster(
+    cluster_directory: Path, node_count: int, *options: str, region_count: int = 3
+) -> Iterator[Connection]:
     """Start a cluster in three regions, create the tables, and stop it on exit."""
-    with run_cluster(cluster_directory, node_count, *options) as connection:
+    with run_cluster(
+        cluster_directory, node_count, *options, region_count=region_count
+    ) as connection:
         connection.execute(SCHEMA_SQL)
         yield connection
 

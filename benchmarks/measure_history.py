@@ -88,27 +88,38 @@ def main() -> None:
 
 def load_slice(data_directory: Path, cluster_directory: Path, sql: str) -> Rows:
     """Load the slice unless that has been done, and return the answer of `sql`."""
-    paths = {table: data_directory / f"{table}.parquet" for table in TABLE_NAMES}
-    with duckdb.connect(config={"threads": 4}) as peer:
-        if not paths["sales"].exists():
-            generate_files(1, data_directory, "--shard-count=100")
-            # The shard lacks most sold items, so each of those gets the values of one that it has.
-            peer.execute(f"CREATE TABLE shard AS FROM '{paths['items']}'")
-            [(item_count,)] = peer.execute("SELECT count(*) FROM shard").fetchall()
-            peer.execute(f"""
-                COPY (SELECT sold.item_id, shard.* EXCLUDE (item_id)
-                      FROM (SELECT DISTINCT item_id, (hash(item_id) % {item_count})::BIGINT AS row_id
-                            FROM '{paths["sales"]}') sold
-                      JOIN shard ON shard.rowid = row_id ORDER BY 1) TO '{paths["items"]}'""")
-        for table, path in paths.items():
-            peer.execute(f"CREATE VIEW {table} AS FROM '{path}'")
-        expected = peer.execute(sql).fetchall()
+    if not (data_directory / "sales.parquet").exists():
+        generate_shard(1, 100, data_directory)
+    expected = compute_answer(data_directory, sql)
     if not cluster_directory.exists():
         with start_cluster(cluster_directory, 3, "--threads=2", "--memory-mib=4096"):
             for table in TABLE_NAMES:
                 load_table(data_directory, cluster_directory, table)
             wait_until_compacted(cluster_directory)
     return expected
+
+
+def generate_shard(scale: float, shard_count: int, data_directory: Path) -> None:
+    """Write one of `shard_count` shards of the sales at `scale`, and the items that they refer to."""
+    generate_files(scale, data_directory, f"--shard-count={shard_count}")
+    items_path, sales_path = data_directory / "items.parquet", data_directory / "sales.parquet"
+    with duckdb.connect(config={"threads": 4}) as peer:
+        # The shard lacks most sold items, so each of those gets the values of one that it has.
+        peer.execute(f"CREATE TABLE shard AS FROM '{items_path}'")
+        [(item_count,)] = peer.execute("SELECT count(*) FROM shard").fetchall()
+        peer.execute(f"""
+            COPY (SELECT sold.item_id, shard.* EXCLUDE (item_id)
+                  FROM (SELECT DISTINCT item_id, (hash(item_id) % {item_count})::BIGINT AS row_id
+                        FROM '{sales_path}') sold
+                  JOIN shard ON shard.rowid = row_id ORDER BY 1) TO '{items_path}'""")
+
+
+def compute_answer(data_directory: Path, sql: str) -> Rows:
+    """Return DuckDB's answer of `sql` on the files of `data_directory`."""
+    with duckdb.connect(config={"threads": 4}) as peer:
+        for table in TABLE_NAMES:
+            peer.execute(f"CREATE VIEW {table} AS FROM '{data_directory / table}.parquet'")
+        return peer.execute(sql).fetchall()
 
 
 def measure_joins(expected: Rows, cluster_directory: Path) -> list[str]:

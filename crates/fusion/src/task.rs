@@ -90,6 +90,11 @@ impl ScanTask {
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
             scans
         };
+        // The consumer of single rows may stop after the first segment group.
+        if !matches!(sink_program, SinkProgram::Projection(_)) && segment_groups.len() > 1 {
+            let scans = select_scans(segment_groups.concat());
+            cache.announce_scans(scans.iter().map(Arc::downgrade).collect());
+        }
         let (segment_group_sharing, is_remote_subtask) =
             (sharing.clone(), environment.is_remote_subtask());
         let ready_segments = stream::iter(segment_groups)

@@ -306,5 +306,8 @@ fn widen_states<T: Lane, W: Lane>(function: AggregateFunction, states: &[T]) -> 
 
 fn set_flags(flags: &mut Vec<bool>, slot_count: usize, slots: &[u32]) {
     flags.resize(slot_count, false);
-    scatter_values(flags, slots, slots, |_, _| true);
+    // With few groups, every slot soon has a row.
+    if slot_count > slots.len() || flags.contains(&false) {
+        scatter_values(flags, slots, slots, |_, _| true);
+    }
 }

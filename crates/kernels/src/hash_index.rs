@@ -69,6 +69,22 @@ struct BucketLayout {
 }
 
 impl BucketLayout {
+    fn for_hashes(hashes: &[u64]) -> Self {
+        let (lowest_hash, highest_hash) = find_extremes(hashes).unwrap_or_default();
+        let (min_lower_half, max_lower_half) =
+            find_extremes(&map_values(hashes, |hash| hash as u32)).unwrap_or_default();
+        let bucket_span =
+            (highest_hash - lowest_hash) / (hashes.len() / MIN_BUCKET_SIZE).max(2) as u64;
+        let shift = (u64::BITS - bucket_span.leading_zeros()).max(32);
+        Self {
+            shift,
+            first_bucket: lowest_hash >> shift,
+            bucket_count: (highest_hash >> shift) - (lowest_hash >> shift) + 1,
+            min_lower_half,
+            max_offset: max_lower_half - min_lower_half,
+        }
+    }
+
     /// Returns `bucket_count` for a hash outside the ranges of the index.
     #[inline(always)]
     fn find_bucket(self, hash: u64) -> u32 {
@@ -99,19 +115,7 @@ impl HashIndex {
     /// Indexes `hashes`, which must be distinct. Also returns, for each position, the index of its
     /// hash in `hashes`.
     pub fn build_index(hashes: &[u64]) -> (Self, Vec<u32>) {
-        let (lowest_hash, highest_hash) = find_extremes(hashes).unwrap_or_default();
-        let (min_lower_half, max_lower_half) =
-            find_extremes(&map_values(hashes, |hash| hash as u32)).unwrap_or_default();
-        let bucket_span =
-            (highest_hash - lowest_hash) / (hashes.len() / MIN_BUCKET_SIZE).max(2) as u64;
-        let shift = (u64::BITS - bucket_span.leading_zeros()).max(32);
-        let layout = BucketLayout {
-            shift,
-            first_bucket: lowest_hash >> shift,
-            bucket_count: (highest_hash >> shift) - (lowest_hash >> shift) + 1,
-            min_lower_half,
-            max_offset: max_lower_half - min_lower_half,
-        };
+        let layout = BucketLayout::for_hashes(hashes);
         let buckets = map_values(hashes, move |hash| layout.find_bucket(hash));
         let mut bucket_starts = vec![0_u32; layout.bucket_count as usize + 2];
         buckets.iter().for_each(|&bucket| bucket_starts[bucket as usize] += 1);
@@ -126,10 +130,29 @@ impl HashIndex {
             source_indices[bucket_starts[bucket as usize] as usize] = index as u32;
         }
         let hashes = gather_values(hashes, &source_indices, |hash| hash);
-        let tags =
-            [&map_values(&hashes, move |hash| layout.compute_tag(hash))[..], &[0; PROBE_WIDTH]]
-                .concat();
-        (Self { layout, bucket_starts, tags, hashes }, source_indices)
+        (Self::from_buckets(layout, bucket_starts, hashes), source_indices)
+    }
+
+    /// Indexes the strictly ascending `hashes`. The position of each is its index.
+    pub fn from_sorted_hashes(hashes: Vec<u64>) -> Self {
+        let layout = BucketLayout::for_hashes(&hashes);
+        let mut bucket_starts = vec![0_u32; layout.bucket_count as usize + 2];
+        for (&hash, end) in hashes.iter().zip(1..) {
+            bucket_starts[layout.find_bucket(hash) as usize + 1] = end;
+        }
+        let mut previous_start = 0;
+        for start in &mut bucket_starts {
+            previous_start = previous_start.max(*start);
+            *start = previous_start;
+        }
+        Self::from_buckets(layout, bucket_starts, hashes)
+    }
+
+    fn from_buckets(layout: BucketLayout, bucket_starts: Vec<u32>, hashes: Vec<u64>) -> Self {
+        let mut tags = Vec::with_capacity(hashes.len() + PROBE_WIDTH);
+        tags.extend(hashes.iter().map(|&hash| layout.compute_tag(hash)));
+        tags.extend([0; PROBE_WIDTH]);
+        Self { layout, bucket_starts, tags, hashes }
     }
 
     /// Returns the hash at each position.

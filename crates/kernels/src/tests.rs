@@ -303,6 +303,7 @@ proptest! {
             prop_assert_eq!(source_index, hashes.binary_search(probe).ok());
         }
         let expected = map_values(&probes, |probe| hashes.binary_search(&probe).map_or(NO_POSITION, |index| index as u32));
+        prop_assert_eq!(&HashIndex::from_sorted_hashes(hashes.clone()).find_positions(&probes), &expected);
         prop_assert_eq!(search_sorted_hashes(&hashes, &probes), expected);
     }
 

@@ -260,7 +260,7 @@ impl IntegerVector {
     }
 
     /// Like [`Self::take_values`], but keeps the representation, which may be narrower.
-    pub(crate) fn take_stored_values(&self, indices: &[u32]) -> Self {
+    pub fn take_stored_values(&self, indices: &[u32]) -> Self {
         let taken = match_values!(self,
             table => Self::from_lanes(gather_values(table, indices, |value| value), self.bounds),
             constant => Self::repeat_value(Some(self.bounds.min), indices.len())

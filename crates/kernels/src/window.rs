@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::buffer::ScalarBuffer;
+use multiversion::multiversion;
 use rumordb_types::SqlResult;
 
 use crate::accumulator::{Accumulators, AggregateFunction};
@@ -89,9 +90,11 @@ impl SlotLayout {
         if let ([(indices, 1)], 0) = (varying_keys.as_slice(), first_slot) {
             return indices.clone();
         }
-        let copies = Vec::from_iter((0..self.copy_count).map(|copy| first_slot.wrapping_add(copy)));
-        let mut slots = copies.repeat(row_count.div_ceil(copies.len()));
-        slots.truncate(row_count);
+        let (mut varying_keys, copy_mask) = (varying_keys.into_iter(), self.copy_count - 1);
+        let mut slots = match varying_keys.next() {
+            Some((indices, stride)) => compute_first_slots(&indices, stride, first_slot, copy_mask),
+            None => (0..row_count as u32).map(|row| first_slot + (row & copy_mask)).collect(),
+        };
         for (indices, stride) in varying_keys {
             update_values(&mut slots, &indices, move |slot, index| {
                 slot.wrapping_add(index.wrapping_mul(stride))
@@ -129,6 +132,18 @@ impl SlotLayout {
         };
         self.ranges.iter().map(read_key).collect()
     }
+}
+
+/// Returns the slot of each of `indices` of one key. Consecutive rows use different copies.
+#[multiversion(targets = "simd")]
+fn compute_first_slots(indices: &[u32], stride: u32, first_slot: u32, copy_mask: u32) -> Vec<u32> {
+    let mut slots = Vec::with_capacity(indices.len());
+    for (row, (slot, index)) in slots.spare_capacity_mut().iter_mut().zip(indices).enumerate() {
+        slot.write(index.wrapping_mul(stride).wrapping_add(first_slot) | row as u32 & copy_mask);
+    }
+    // SAFETY: the loop initialized one element per index.
+    unsafe { slots.set_len(indices.len()) };
+    slots
 }
 
 /// Returns the division by `divisor` of values below 2^31, as a multiplication that vectorizes.

@@ -49,6 +49,7 @@ pub struct PageCache {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum CacheKey {
     KeyFilter,
+    KeyIntervals,
     KeyIndex,
     KeyIndexPage { page_index: usize },
     Dictionary { column_index: usize },

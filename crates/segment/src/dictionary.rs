@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, UInt32Array};
+use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
 use rumordb_types::hash::{hash_array, invert_integer_hash};
 use rumordb_types::{ColumnType, HashRange, SqlError, SqlResult};
@@ -135,9 +136,7 @@ impl Dictionary {
 
     /// Returns the code of each of the ascending `hashes` in a dictionary of integers.
     pub fn find_integer_codes(&self, hashes: &[u64]) -> SqlResult<Vec<Option<u32>>> {
-        let DictionaryPages::Hashes(pages) = &self.pages else {
-            return Err(SqlError::internal("expected a dictionary of integers"));
-        };
+        let pages = self.get_hash_pages()?;
         let (mut reader, mut entries) = (PageReader::new(&self.source), Vec::new());
         let mut decoded_index = None;
         let find_code = |hash: &u64| {
@@ -153,6 +152,40 @@ impl Dictionary {
             Ok(index.map(|index| (page_index * HASH_BLOCK_SIZE + index) as u32))
         };
         hashes.iter().map(find_code).collect()
+    }
+
+    /// Returns the lowest and the highest hash of a dictionary of integers.
+    pub fn read_hash_bounds(&self) -> SqlResult<HashRange> {
+        let pages = self.get_hash_pages()?;
+        let hashes = self.decode_hash_pages(pages, pages.len().saturating_sub(1)..pages.len())?;
+        Ok(pages.first().map_or(0, |page| page.first_hash)..=hashes.last().copied().unwrap_or(0))
+    }
+
+    /// Returns the first code of the hashes in `range` of a dictionary of integers, and those hashes.
+    pub fn read_hash_range(&self, range: &HashRange) -> SqlResult<(usize, ScalarBuffer<u64>)> {
+        let pages = self.get_hash_pages()?;
+        let page_indices = find_hash_pages(pages, range);
+        let hashes = ScalarBuffer::from(self.decode_hash_pages(pages, page_indices.clone())?);
+        let Range { start, end } = find_range(&hashes, range);
+        Ok((page_indices.start * HASH_BLOCK_SIZE + start, hashes.slice(start, end - start)))
+    }
+
+    /// Starts to read the pages for [`Self::read_hash_range`] from the device.
+    pub fn prefetch_hash_range(&self, range: &HashRange) {
+        let pages = self.get_hash_pages().unwrap_or_default();
+        let pages = &pages[find_hash_pages(pages, range)];
+        if let Some((first, last)) = pages.first().zip(pages.last()) {
+            self.source.prefetch_pages(first.page, last.page);
+        }
+    }
+
+    fn get_hash_pages(&self) -> SqlResult<&[HashPage]> {
+        match &self.pages {
+            DictionaryPages::Hashes(pages) => Ok(pages),
+            DictionaryPages::Bytes(_) => {
+                Err(SqlError::internal("expected a dictionary of integers"))
+            }
+        }
     }
 
     /// Appends the hashes in `range` to `output` as [`encode_hashes`] does, and returns their codes.
@@ -273,10 +306,16 @@ impl Dictionary {
     }
 
     fn decode_all_hashes(&self, pages: &[HashPage]) -> SqlResult<Vec<u64>> {
+        self.decode_hash_pages(pages, 0..pages.len())
+    }
+
+    fn decode_hash_pages(&self, pages: &[HashPage], indices: Range<usize>) -> SqlResult<Vec<u64>> {
         let mut reader = PageReader::new(&self.source);
-        let mut hashes = Vec::with_capacity(self.entry_count + 1);
-        for (page_index, page) in pages.iter().enumerate() {
-            let mut page = reader.read_page(page.page)?;
+        pages[indices.clone()].last().inspect(|last_page| reader.prefetch_through(last_page.page));
+        let hash_count = self.entry_count.min(indices.len() * HASH_BLOCK_SIZE);
+        let mut hashes = Vec::with_capacity(hash_count + 1);
+        for page_index in indices {
+            let mut page = reader.read_page(pages[page_index].page)?;
             decode_hash_page(&mut page, page_index, self.entry_count, &mut hashes)?;
         }
         Ok(hashes)
@@ -285,8 +324,13 @@ impl Dictionary {
 
 /// Encodes those of the ascending `hashes` that are in `range`, and returns their indices.
 fn encode_range(hashes: &[u64], range: &HashRange, output: &mut Vec<u8>) -> Range<usize> {
+    let indices = find_range(hashes, range);
+    encode_hashes(&hashes[indices.clone()], output);
+    indices
+}
+
+/// Returns the indices of those of the ascending `hashes` that are in `range`.
+fn find_range(hashes: &[u64], range: &HashRange) -> Range<usize> {
     let start = hashes.partition_point(|hash| hash < range.start());
-    let end = start + hashes[start..].partition_point(|hash| hash <= range.end());
-    encode_hashes(&hashes[start..end], output);
-    start..end
+    start..start + hashes[start..].partition_point(|hash| hash <= range.end())
 }

@@ -7,8 +7,9 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
+use multiversion::multiversion;
 use parking_lot::Mutex;
-use rumordb_types::{SqlError, SqlResult};
+use rumordb_types::{HashRange, SqlError, SqlResult};
 use serde::{Deserialize, Serialize};
 
 use crate::column::WeakColumn;
@@ -38,23 +39,63 @@ pub struct Fingerprints {
     values: Bytes,
 }
 
+/// Computes [`Fingerprints`] from slices of the hashes, in any order.
+pub struct FingerprintBuilder {
+    lowest_hash: u64,
+    bucket_scale: u64,
+    /// The element after each bucket has the end of its codes, or 0 if it has none.
+    bucket_starts: Vec<u32>,
+    values: Vec<u8>,
+}
+
+impl FingerprintBuilder {
+    /// Returns a builder for `hash_count` hashes, whose lowest and highest are the ends of `bounds`.
+    pub fn new(hash_count: usize, bounds: HashRange) -> Self {
+        let bucket_count = 2 + hash_count / ENTRIES_PER_BUCKET;
+        let span = bounds.end() - bounds.start();
+        let bucket_scale = ((bucket_count as u128) << 64) / (u128::from(span) + 1);
+        Self {
+            lowest_hash: *bounds.start(),
+            bucket_scale: u64::try_from(bucket_scale).unwrap_or(u64::MAX),
+            bucket_starts: vec![0; bucket_count + 1],
+            values: vec![0; hash_count],
+        }
+    }
+
+    /// Adds the ascending `hashes`, whose codes start at `first_code`.
+    pub fn add_hashes(&mut self, first_code: usize, hashes: &[u64]) {
+        let Some(last_hash) = hashes.last() else { return };
+        let (lowest_hash, bucket_scale) = (self.lowest_hash, self.bucket_scale);
+        let bucket_ends = &mut self.bucket_starts[1..];
+        // A slice with higher codes can share the last bucket.
+        let last_bucket = find_bucket(last_hash - lowest_hash, bucket_scale);
+        let previous_end = bucket_ends[last_bucket];
+        for (hash, end) in hashes.iter().zip(first_code as u32 + 1..) {
+            bucket_ends[find_bucket(hash - lowest_hash, bucket_scale)] = end;
+        }
+        bucket_ends[last_bucket] = bucket_ends[last_bucket].max(previous_end);
+        write_fingerprints(hashes, &mut self.values[first_code..]);
+    }
+
+    /// Returns the result, once each hash has been added.
+    pub fn finish_fingerprints(self) -> Fingerprints {
+        let Self { lowest_hash, bucket_scale, mut bucket_starts, values } = self;
+        let mut previous_start = 0;
+        for start in &mut bucket_starts {
+            previous_start = previous_start.max(*start);
+            *start = previous_start;
+        }
+        Fingerprints { lowest_hash, bucket_scale, bucket_starts, values: values.into() }
+    }
+}
+
 impl Fingerprints {
     /// `hashes` must be ascending.
     pub fn from_hashes(hashes: &[u64]) -> Self {
-        let lowest_hash = hashes.first().copied().unwrap_or(0);
-        let bucket_count = 2 + hashes.len() / ENTRIES_PER_BUCKET;
-        let span = hashes.last().map_or(0, |highest_hash| highest_hash - lowest_hash);
-        let bucket_scale = ((bucket_count as u128) << 64) / (u128::from(span) + 1);
-        let bucket_scale = u64::try_from(bucket_scale).unwrap_or(u64::MAX);
-        let mut bucket_starts = vec![0; bucket_count + 1];
-        for (hash, end) in hashes.iter().zip(1..) {
-            bucket_starts[find_bucket(hash - lowest_hash, bucket_scale) + 1] = end;
-        }
-        for bucket in 0..bucket_count {
-            bucket_starts[bucket + 1] = bucket_starts[bucket + 1].max(bucket_starts[bucket]);
-        }
-        let values = hashes.iter().copied().map(compute_fingerprint).collect();
-        Self { lowest_hash, bucket_scale, bucket_starts, values }
+        let [lowest, highest] = [hashes.first(), hashes.last()].map(|hash| *hash.unwrap_or(&0));
+        let mut builder = FingerprintBuilder::new(hashes.len(), lowest..=highest);
+        builder.add_hashes(0, hashes);
+        builder.finish_fingerprints()
     }
 
     /// Returns the number of hashes.
@@ -148,6 +189,14 @@ fn find_bucket(hash_offset: u64, bucket_scale: u64) -> usize {
     ((u128::from(hash_offset) * u128::from(bucket_scale)) >> 64) as usize
 }
 
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512bw+avx512vl", "x86_64+avx2"))]
+fn write_fingerprints(hashes: &[u64], fingerprints: &mut [u8]) {
+    for (fingerprint, &hash) in fingerprints.iter_mut().zip(hashes) {
+        *fingerprint = compute_fingerprint(hash);
+    }
+}
+
+#[inline(always)]
 fn compute_fingerprint(hash: u64) -> u8 {
     // The hashes of one bucket are close to each other, so they are mixed again.
     ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
@@ -191,6 +240,29 @@ mod tests {
         let absent_hashes = (0..10_000).map(|key| hash_integer(2 * key + 1));
         assert!(absent_hashes.filter(|&hash| index.fingerprints.may_contain(hash)).count() < 800);
         assert!(index.get_byte_count() < stored.len() * 14 / 10);
+    }
+
+    #[test]
+    fn slices_in_any_order_give_the_fingerprints_of_the_whole_dictionary() {
+        let column = build_column();
+        let dictionary = column.get_dictionary().unwrap();
+        let stored = dictionary.read_hashes().unwrap();
+        let bounds = dictionary.read_hash_bounds().unwrap();
+        let mut builder = FingerprintBuilder::new(stored.len(), bounds);
+        let ranges = Vec::from_iter(rumordb_types::layout::split_hash_space(7001));
+        for index in 0..ranges.len() {
+            let range = &ranges[index * 1013 % ranges.len()];
+            let (first_code, hashes) = dictionary.read_hash_range(range).unwrap();
+            assert!(hashes.iter().all(|hash| range.contains(hash)));
+            assert_eq!(hashes[..], stored[first_code..][..hashes.len()]);
+            builder.add_hashes(first_code, &hashes);
+        }
+        let (actual, expected) =
+            (builder.finish_fingerprints(), Fingerprints::from_hashes(&stored));
+        assert_eq!(
+            (actual.bucket_starts, actual.values),
+            (expected.bucket_starts, expected.values)
+        );
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The primary key index: the ascending key hashes, each with its row.
 //!
 //! Only the first hash of each page stays in memory. A probe first drops the keys outside the
-//! segment's key range and those that the key filter rules out, then visits the pages in order,
+//! segment's key range or its [`KeyIntervals`], and those that the key filter rules out, then visits the pages in order,
 //! through the page cache. A segment with [`AscendingKeys`] stores no pages.
 
 use std::cell::LazyCell;
@@ -21,12 +21,17 @@ use crate::footer::HashPage;
 use crate::hash_list::{HASH_BLOCK_SIZE, decode_hash_page, encode_hashes, find_hash_pages};
 use crate::hash_sort::find_hash_bounds;
 use crate::key_filter::{FilterShare, KeyFilter};
+use crate::key_intervals::KeyIntervals;
 use crate::key_probe::sort_integer_keys;
 use crate::page::{PageReader, PageSink, PageSource};
 use crate::{Column, KeyEntries, KeyProbe, VECTOR_SIZE, check_integrity, sort_hashes};
 
 /// The number of page visits, per page of the index, that cost as much as building the filter.
 const VISITS_PER_FILTER_PAGE: usize = 2;
+/// A smaller probe does not repay the sorting of its keys for [`KeyIntervals`].
+const MIN_INTERVAL_PROBE_SIZE: usize = 256;
+/// Reading the intervals of this many rows costs about as much as probing for one key.
+const ROWS_PER_PROBED_KEY: usize = 512;
 
 /// A row that has a probed key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +66,8 @@ pub struct KeyIndex {
     ascending_keys: Option<AscendingKeys>,
     /// The number of keys that were looked up without a filter since one was last built.
     unfiltered_key_count: AtomicUsize,
+    /// The number of keys of large probes since the intervals were last read.
+    unpruned_key_count: AtomicUsize,
     /// The filter of a segment in memory, which has no cache.
     resident_filter: OnceLock<Arc<KeyFilter>>,
     /// Set when a segment with a cache first builds its filter.
@@ -90,6 +97,7 @@ impl KeyIndex {
             pages,
             ascending_keys,
             unfiltered_key_count,
+            unpruned_key_count: AtomicUsize::new(0),
             resident_filter,
             filter_share,
         }
@@ -110,6 +118,9 @@ impl KeyIndex {
         if let Some(ascending_keys) = &self.ascending_keys {
             return self.find_ascending_keys(ascending_keys, probe.load_sorted_keys()?);
         }
+        if let Some(entries) = self.select_keys_in_intervals(probe)? {
+            return self.find_entries(&entries);
+        }
         let mut matches = self.find_entries(probe.load_entries()?)?;
         if !matches.is_empty() && self.get_integer_key().is_none() {
             for (column_index, column) in self.key_columns.iter().enumerate() {
@@ -124,6 +135,45 @@ impl KeyIndex {
             }
         }
         Ok(matches)
+    }
+
+    /// Returns the keys of `probe` that are in the [`KeyIntervals`], if those exclude most.
+    fn select_keys_in_intervals(&self, probe: &KeyProbe) -> SqlResult<Option<KeyEntries>> {
+        let key_count = probe.count_keys();
+        let has_integers = matches!(probe.get_bounds(), [Some((Value::Integer(_), _))]);
+        if key_count < MIN_INTERVAL_PROBE_SIZE || !has_integers {
+            return Ok(None);
+        }
+        let Some(intervals) = self.load_intervals(key_count)?.filter(|found| found.has_gaps())
+        else {
+            return Ok(None);
+        };
+        let slices = intervals.select_keys(probe.load_sorted_keys()?);
+        if 4 * slices.iter().map(|slice| slice.len()).sum::<usize>() > key_count {
+            return Ok(None);
+        }
+        let keys = slices.concat();
+        let mut entries = sort_hashes(&Vec::from_iter(keys.iter().map(|key| hash_integer(key.0))));
+        entries.row_indices.iter_mut().for_each(|index| *index = keys[*index as usize].1);
+        Ok(Some(entries))
+    }
+
+    /// Returns the intervals of an integer key if the cache has them, or if they pay off with
+    /// `key_count` more lookups.
+    fn load_intervals(&self, key_count: usize) -> SqlResult<Option<Arc<KeyIntervals>>> {
+        let Some((cache, column)) = self.source.cache.as_ref().zip(self.get_integer_key()) else {
+            return Ok(None);
+        };
+        let existing = cache.find_entry(self.source.id, CacheKey::KeyIntervals);
+        if existing.is_some()
+            || self.unpruned_key_count.fetch_add(key_count, Ordering::Relaxed) + key_count
+                < self.row_count / ROWS_PER_PROBED_KEY
+        {
+            return Ok(existing);
+        }
+        self.unpruned_key_count.store(0, Ordering::Relaxed);
+        let read_intervals = || KeyIntervals::read_intervals(column);
+        self.source.get_or_load(CacheKey::KeyIntervals, read_intervals).map(Some)
     }
 
     /// Returns the rows whose key hash is in `hashes`.

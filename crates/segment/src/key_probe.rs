@@ -55,6 +55,13 @@ impl KeyProbe {
         })
     }
 
+    pub(crate) fn count_keys(&self) -> usize {
+        match &self.keys {
+            Keys::Arrays(columns) => columns.first().map_or(0, Array::len),
+            Keys::Stored(index) => index.row_count,
+        }
+    }
+
     pub(crate) fn get_bounds(&self) -> &[Option<(Value, Value)>] {
         &self.bounds
     }

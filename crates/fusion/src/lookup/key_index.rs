@@ -4,7 +4,7 @@
 //! those, in about 5 bytes each, and verifies a checksum of the check words that the owner has matched.
 
 use itertools::Itertools;
-use rumordb_kernels::{HashIndex, NO_POSITION, gather_values, map_values};
+use rumordb_kernels::{HashIndex, NO_POSITION, deduplicate_hashes, gather_values, map_values};
 
 use super::keys::Keys;
 
@@ -37,6 +37,19 @@ impl KeyIndex {
         let indices =
             [gather_values(&first_indices, &sources, |index| index), other_indices].concat();
         (Self { hash_index, fingerprints: Some(keys.take_keys(&indices)) }, indices)
+    }
+
+    /// Indexes `keys`, which can repeat. Also returns the position of each.
+    pub fn index_repeated_keys(keys: &Keys) -> (Self, Vec<u32>) {
+        if let Keys::Hashes(hashes) = keys {
+            let (distinct, positions) = deduplicate_hashes(hashes);
+            let hash_index = HashIndex::from_sorted_hashes(distinct);
+            return (Self { hash_index, fingerprints: None }, positions);
+        }
+        let (sorted, _) = keys.sort_keys();
+        let (index, _) = Self::build_index(&sorted.take_keys(&sorted.list_run_starts()));
+        let positions = index.find_positions(keys);
+        (index, positions)
     }
 
     /// Returns the index of the hashes, if the keys are integers.

@@ -91,6 +91,10 @@ impl Keys {
     pub fn concatenate_keys(dimension: &Dimension, pieces: &[Self]) -> Self {
         let hashes = pieces.iter().map(|keys| &keys.get_hashes()[..]).collect_vec().concat();
         let check_words = pieces.iter().map(Self::get_check_words).collect_vec().concat();
+        Self::from_parts(dimension, hashes, check_words)
+    }
+
+    pub fn from_parts(dimension: &Dimension, hashes: Vec<u64>, check_words: Vec<u128>) -> Self {
         match dimension.has_integer_key() {
             true => Self::Hashes(hashes.into()),
             false => Self::Fingerprints(hashes.into(), check_words.into()),

@@ -78,15 +78,14 @@ impl PrimaryKeyIndex {
     }
 
     fn build_index(segments: &[Arc<Segment>], dimension: &Dimension) -> SqlResult<Self> {
-        let keys: Vec<_> =
-            segments.iter().map(|segment| read_keys(segment, dimension)).try_collect()?;
-        let (sorted, _) = Keys::concatenate_keys(dimension, &keys).sort_keys();
-        let index = Arc::new(KeyIndex::build_index(&sorted.take_keys(&sorted.list_run_starts())).0);
-        let positions = segments
-            .iter()
-            .zip(keys)
-            .map(|(segment, keys)| (segment.get_id(), index.find_positions(&keys).into()));
-        Ok(Self { positions: positions.collect(), index })
+        let (index, positions) = KeyIndex::index_repeated_keys(&read_keys(segments, dimension)?);
+        let (positions, mut end) = (ScalarBuffer::from(positions), 0);
+        let slice_positions = |segment: &Arc<Segment>| {
+            let row_count = segment.get_row_count();
+            end += row_count;
+            (segment.get_id(), positions.slice(end - row_count, row_count))
+        };
+        Ok(Self { positions: segments.iter().map(slice_positions).collect(), index: index.into() })
     }
 
     /// Returns the positions for those of `segments` that this index lacks. Returns `None` if they
@@ -105,7 +104,8 @@ impl PrimaryKeyIndex {
             if row_count > max_row_count {
                 return Ok(None);
             }
-            let positions = self.index.find_positions(&read_keys(segment, dimension)?);
+            let keys = read_keys(std::slice::from_ref(segment), dimension)?;
+            let positions = self.index.find_positions(&keys);
             if positions.contains(&NO_POSITION) {
                 return Ok(None);
             }
@@ -117,14 +117,23 @@ impl PrimaryKeyIndex {
 
 type SegmentPositions = (u64, ScalarBuffer<u32>);
 
-fn read_keys(segment: &Segment, dimension: &Dimension) -> SqlResult<Keys> {
-    let (table, row_count) = (&dimension.table, segment.get_row_count());
+/// Returns the key of each row of `segments`.
+fn read_keys(segments: &[Arc<Segment>], dimension: &Dimension) -> SqlResult<Keys> {
+    let table = &dimension.table;
     let columns = table.primary_key.iter().map(|&index| &table.columns[index]);
     let columns = columns.map(|column| (column.id, column.column_type)).collect_vec();
-    let read_piece = |start| {
-        let rows = start..row_count.min(start + ROWS_PER_READ);
-        Keys::from_columns(dimension, &segment.read_rows(&columns, rows)?)
-    };
-    let pieces: Vec<_> = (0..row_count).step_by(ROWS_PER_READ).map(read_piece).try_collect()?;
-    Ok(Keys::concatenate_keys(dimension, &pieces))
+    let total_count = segments.iter().map(|segment| segment.get_row_count()).sum();
+    let mut hashes = Vec::with_capacity(total_count);
+    let mut check_words =
+        Vec::with_capacity(if dimension.has_integer_key() { 0 } else { total_count });
+    for segment in segments {
+        let row_count = segment.get_row_count();
+        for start in (0..row_count).step_by(ROWS_PER_READ) {
+            let rows = start..row_count.min(start + ROWS_PER_READ);
+            let keys = Keys::from_columns(dimension, &segment.read_rows(&columns, rows)?)?;
+            hashes.extend_from_slice(keys.get_hashes());
+            check_words.extend_from_slice(keys.get_check_words());
+        }
+    }
+    Ok(Keys::from_parts(dimension, hashes, check_words))
 }

@@ -2,15 +2,14 @@
 
 use itertools::Itertools;
 use rumordb_kernels::{
-    GroupKey, GroupTable, IntegerVector, filter_values, gather_values, map_values, pack_bits,
-    scatter_values,
+    GroupKey, GroupTable, IntegerVector, deduplicate_hashes, filter_values, gather_values,
+    map_values, pack_bits, scatter_values,
 };
 use rumordb_segment::{Column, VECTOR_SIZE};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
 use super::slope_table::{PageStorage, SlopeTable, SlopeWriter, build_overflow_error};
-use crate::lookup::deduplicate_hashes;
 
 /// The most temporary memory of a [`SlopeCollector`] with one affine result.
 pub(super) const SLOPE_BYTES_PER_ROW: usize = 24;

@@ -163,14 +163,44 @@ async fn cached_join_is_exact_in_a_cache_that_is_too_small() {
 
 /// Each of `item_count` items is sold equally often, so that the segments have large dictionaries.
 async fn start_with_dictionaries(sale_count: i64, item_count: i64) -> Fixture {
+    start_with_memory_limit(sale_count, item_count, 1 << 30).await
+}
+
+async fn start_with_memory_limit(sale_count: i64, item_count: i64, memory_limit: usize) -> Fixture {
     let mut tables = generate_tables(sale_count);
     tables.truncate(3);
     for (row, index) in tables[0].rows.iter_mut().zip(0..) {
         row[1] = build_item_id(index * 7919 % item_count);
     }
-    let fixture = Fixture::start(3, tables, 1 << 30).await;
+    let fixture = Fixture::start(3, tables, memory_limit).await;
     fixture.enable_dimension_cache();
     fixture
+}
+
+/// With 24 MiB, a partition has several segment groups. Each query needs another column, so the later
+/// ones find the keys of their blocks already indexed.
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_of_several_segment_groups_are_exact_and_receive_changes() {
+    let mut fixture = start_with_memory_limit(900_000, 20_011, 24 << 20).await;
+    for sql in [QUERIES[0], QUERIES[4], QUERIES[2]].map(|sql| sql.replace("$KEY", "s.item_id")) {
+        let expected = fixture.run_sql(&sql, Mode::Plain).await.unwrap();
+        assert_eq!(fixture.run_sql(&sql, Mode::SendKeys).await.unwrap(), expected, "{sql}");
+    }
+    let ids = (0..40).map(|rank| build_item_id(rank * 250)).collect_vec();
+    let deletes = ids.iter().map(|id| Operation::Delete { key: vec![id.clone()] }).collect();
+    let mutation = build_mutation(&fixture, "items", deletes);
+    let token = fixture.cluster.commit_visibly(vec![mutation]).await;
+    fixture.runner.read_plan.cut.join(&token);
+    // The plain plan reads the initial rows.
+    let format_id = |id: &Value| match id {
+        Value::Integer(id) => id.to_string(),
+        other => panic!("expected an integer id, found {other:?}"),
+    };
+    let remaining = format!("s.item_id AND i.id NOT IN ({})", ids.iter().map(format_id).join(", "));
+    let expected = fixture.run_sql(&QUERIES[0].replace("$KEY", &remaining), Mode::Plain).await;
+    let actual = fixture.run_sql(&QUERIES[0].replace("$KEY", "s.item_id"), Mode::SendKeys).await;
+    assert_eq!(actual.unwrap(), expected.unwrap());
+    fixture.cluster.shutdown().await;
 }
 
 /// Repeats a query until blocks are in the file. Compaction can replace their segments at any time.

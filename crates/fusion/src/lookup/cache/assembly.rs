@@ -1,138 +1,73 @@
 //! Builds the blocks of new segments from existing blocks, and from fetched rows for other keys.
+//!
+//! Each distinct key of all the segments is fetched once. So that this needs little memory, a large
+//! assembly divides the hashes into *waves*. It unites the keys of some waves while the owners answer
+//! for others.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::common::Column;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rumordb_kernels::{
-    IntegerVector, RankIndex, build_bitmap, filter_values, find_slice, list_set_bits,
-};
+use rumordb_kernels::{IntegerVector, RankIndex};
 use rumordb_types::layout::split_hash_space;
 use rumordb_types::{HashRange, SqlResult};
 
 use super::block::{Block, CachedColumn, EntryValues, SegmentBlock};
 use super::gather::RowCaller;
+use super::key_source::KeySource;
+use super::key_union::KeyUnion;
 use super::protocol::project_schema;
-use super::segment_keys::{StoredKeys, deduplicate_hashes};
 use super::state::{BlockId, CachedDimension, Contents, KeyColumn};
 use crate::lookup::LookupClient;
-use crate::resources::{reserve_memory, spawn_task};
+use crate::resources::{get_memory_limit, reserve_memory, spawn_task};
 use crate::specification::Expression;
 use crate::wire::build_protocol_error;
 
-/// The temporary memory for each key of a segment, and more for each column.
+/// The temporary memory for each key of a running wave, and more for each column.
 const BYTES_PER_KEY: usize = 24;
 const BYTES_PER_VALUE: usize = 8;
 
-/// The number of keys that are sorted or searched together, within a core's cache. Fresh memory for
-/// whole lists would cost more in page faults than the computation does.
-const KEYS_PER_RANGE: usize = 24_000;
-
 /// An assembly of more keys is *large*. It runs as parallel tasks, between which other queries run.
-const KEYS_PER_TASK: usize = 12 * KEYS_PER_RANGE;
+const KEYS_PER_TASK: usize = 288_000;
+
+const CONCURRENT_WAVE_COUNT: usize = 3;
+/// The bytes of the node's memory limit for each key of a wave.
+const MEMORY_LIMIT_PER_WAVE_KEY: usize = 1024;
+const MAX_KEYS_PER_WAVE: usize = 2_600_000;
 
 /// The number of blocks without their hashes in which keys are searched. The next would supply few
 /// further keys, and the cost of a new segment would grow with the table.
 const MAX_INDEXED_SOURCE_COUNT: usize = 8;
 
 pub(super) struct Assembly {
-    columns: Vec<Arc<CachedColumn>>,
-    segments: Vec<(BlockId, Arc<StoredKeys>)>,
-    /// For each of `segments`, which keys of the union of all their keys it has.
-    members: Vec<BooleanBuffer>,
-    /// The parts of that union, in hash order.
-    ranges: Vec<KeyRange>,
-    /// The ascending hashes of the keys that no existing block has.
-    pub unknown_keys: ScalarBuffer<u64>,
+    columns: Arc<[Arc<CachedColumn>]>,
+    segments: Arc<Vec<KeySource>>,
+    /// The existing blocks in which keys are searched.
+    sources: Arc<[SegmentBlock]>,
+    /// The hashes of each task, in ascending order.
+    task_ranges: Vec<HashRange>,
+    wave_count: usize,
     _reservation: MemoryReservation,
 }
 
-/// Consecutive keys of the union.
-#[derive(Default)]
-struct KeyRange {
-    /// The values that existing blocks have supplied.
-    pieces: Vec<EntryValues>,
-    /// The index of each key among the entries of `pieces` followed by the unknown keys. It is empty
-    /// if there are no pieces.
-    entries: Vec<u32>,
-    unknown_count: usize,
+/// The keys of consecutive tasks.
+pub(super) struct Wave {
+    /// The union of each task, and the indices in `unknown_keys` of those that it lacks.
+    unions: Vec<(KeyUnion, Range<usize>)>,
+    /// The ascending hashes of the keys that no existing block has.
+    pub unknown_keys: ScalarBuffer<u64>,
 }
 
-impl KeyRange {
-    /// Finds the ascending `keys` in `sources`, and appends the others to `unknown_keys`.
-    fn find_keys(keys: &[u64], sources: &[SegmentBlock], unknown_keys: &mut Vec<u64>) -> Self {
-        let (mut range, mut remaining, mut next_entry) = (Self::default(), keys.to_vec(), 0..);
-        let mut indices = (0..keys.len() as u32).collect_vec();
-        for source in sources {
-            // A source fails if compaction has removed its segment. The owners have its keys too.
-            let (entries, found) = source.keys.find_entries(&remaining).unwrap_or_default();
-            if found.is_empty() {
-                continue;
-            }
-            range.pieces.push(source.values.take_entries(&entries));
-            range.entries.resize(keys.len(), 0);
-            for (&position, entry) in found.iter().zip(&mut next_entry) {
-                range.entries[indices[position as usize] as usize] = entry;
-            }
-            let is_unknown = !&build_bitmap(remaining.len(), found);
-            (remaining, indices) =
-                (filter_values(&remaining, &is_unknown), filter_values(&indices, &is_unknown));
-        }
-        if !range.pieces.is_empty() {
-            indices
-                .iter()
-                .zip(next_entry)
-                .for_each(|(&index, entry)| range.entries[index as usize] = entry);
-        }
-        range.unknown_count = remaining.len();
-        unknown_keys.extend(remaining);
-        range
-    }
-}
-
-/// What [`Assembly`] has for some consecutive ranges of hashes.
-struct UnionPart {
-    members: Vec<BooleanBufferBuilder>,
-    ranges: Vec<KeyRange>,
-    unknown_keys: Vec<u64>,
-}
-
-impl UnionPart {
-    /// Unites the keys that `hash_lists` have in `hash_ranges`, and finds them in `sources`.
-    fn unite_keys(
-        hash_lists: &[ScalarBuffer<u64>],
-        sources: &[SegmentBlock],
-        hash_ranges: &[HashRange],
-    ) -> Self {
-        let mut members = hash_lists.iter().map(|_| BooleanBufferBuilder::new(0)).collect_vec();
-        let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::new());
-        for range in hash_ranges {
-            let slices =
-                hash_lists.iter().map(|hashes| &hashes[find_slice(hashes, range)]).collect_vec();
-            if let [keys] = slices[..] {
-                members[0].append_n(keys.len(), true);
-                ranges.push(KeyRange::find_keys(keys, sources, &mut unknown_keys));
-                continue;
-            }
-            let (keys, indices) = deduplicate_hashes(&slices.concat());
-            let mut indices = indices.into_iter();
-            for (members, slice) in members.iter_mut().zip(slices) {
-                members
-                    .append_buffer(&build_bitmap(keys.len(), indices.by_ref().take(slice.len())));
-            }
-            ranges.push(KeyRange::find_keys(&keys, sources, &mut unknown_keys));
-        }
-        Self { members, ranges, unknown_keys }
-    }
-}
+/// The values of each segment in the range of one task.
+type TaskValues = Vec<EntryValues>;
 
 impl Assembly {
-    /// Reads the keys of `key_columns`, and finds their values of `columns` in `contents`.
+    /// Prepares the blocks of `key_columns` with `columns`. It takes known values from `contents`.
     pub async fn start_assembly(
         key_columns: &[KeyColumn],
         columns: &[Arc<CachedColumn>],
@@ -140,100 +75,153 @@ impl Assembly {
         pool: &Arc<dyn MemoryPool>,
     ) -> SqlResult<Self> {
         let key_count: usize = key_columns.iter().map(KeyColumn::estimate_key_count).sum();
-        let byte_count = key_count * (BYTES_PER_KEY + BYTES_PER_VALUE * columns.len());
+        let keys_per_wave =
+            MAX_KEYS_PER_WAVE.min(get_memory_limit(pool) / MEMORY_LIMIT_PER_WAVE_KEY + 1);
+        let max_running_key_count = CONCURRENT_WAVE_COUNT * keys_per_wave;
+        let (mut byte_count, mut preceding_key_count, mut jobs) = (0, 0, Vec::new());
+        // The smallest segments keep their hashes, which supply the blocks of their merges.
+        for column in key_columns.iter().sorted_by_key(|column| column.estimate_key_count()) {
+            preceding_key_count += column.estimate_key_count();
+            let is_streamed =
+                preceding_key_count > max_running_key_count && KeySource::can_stream(column);
+            byte_count += match is_streamed {
+                true => column.estimate_block_size(columns.len()),
+                false => column.estimate_key_count() * size_of::<u64>(),
+            };
+            let keys = contents.blocks.get(&column.get_block_id()).map(|block| block.keys.clone());
+            let column = column.clone();
+            jobs.push(move || KeySource::open_source(column, keys, is_streamed));
+        }
+        byte_count += key_count.min(max_running_key_count)
+            * (BYTES_PER_KEY - size_of::<u64>() + BYTES_PER_VALUE * columns.len());
         let reservation = reserve_memory(pool, "keys of new segments", byte_count)?;
-        let read_keys = |source: &KeyColumn| {
-            let keys = contents.blocks.get(&source.get_block_id()).map(|block| block.keys.clone());
-            let source = source.clone();
-            move || {
-                if let Some((keys, hashes)) =
-                    keys.and_then(|keys| keys.get_hashes().cloned().map(|hashes| (keys, hashes)))
-                {
-                    return Ok(((source.get_block_id(), keys), hashes));
-                }
-                let (keys, hashes) = StoredKeys::read_keys(&source.segment, &source.column)?;
-                Ok(((source.get_block_id(), Arc::new(keys)), hashes))
-            }
-        };
         let is_large = key_count > KEYS_PER_TASK;
-        let key_lists = run_jobs(key_columns.iter().map(read_keys).collect(), is_large).await?;
-        let (segments, hash_lists): (Vec<_>, Vec<_>) = key_lists.into_iter().unzip();
-        let inputs = Arc::new((hash_lists, choose_sources(contents, columns, is_large)));
-        let hash_ranges = Vec::from_iter(split_hash_space(1 + key_count / KEYS_PER_RANGE));
-        let unite_ranges = |hash_ranges: &[HashRange]| {
-            let (inputs, hash_ranges) = (Arc::clone(&inputs), hash_ranges.to_vec());
-            move || Ok(UnionPart::unite_keys(&inputs.0, &inputs.1, &hash_ranges))
-        };
-        let jobs = hash_ranges.chunks(KEYS_PER_TASK / KEYS_PER_RANGE).map(unite_ranges).collect();
-        let parts = run_jobs(jobs, is_large).await?;
-        let mut members = segments.iter().map(|_| BooleanBufferBuilder::new(0)).collect_vec();
-        let unknown_count = parts.iter().map(|part| part.unknown_keys.len()).sum();
-        let (mut ranges, mut unknown_keys) = (Vec::new(), Vec::with_capacity(unknown_count));
-        for mut part in parts {
-            for (members, part_members) in members.iter_mut().zip(&mut part.members) {
-                members.append_buffer(&part_members.finish());
+        let mut sources = choose_sources(contents, columns, is_large);
+        let (mut wave_count, mut task_count) = (1, key_count.div_ceil(KEYS_PER_TASK).max(1));
+        if key_count > max_running_key_count {
+            wave_count = key_count.div_ceil(keys_per_wave);
+            task_count = task_count.next_multiple_of(wave_count);
+            // The search of each source would cost more than the fetch of the few keys that it has.
+            if key_count > sources.iter().map(|source| source.keys.get_count()).sum() {
+                sources.clear();
             }
-            ranges.extend(part.ranges);
-            unknown_keys.extend(part.unknown_keys);
         }
         Ok(Self {
-            columns: columns.to_vec(),
-            segments,
-            members: members.iter_mut().map(BooleanBufferBuilder::finish).collect(),
-            ranges,
-            unknown_keys: unknown_keys.into(),
+            columns: columns.into(),
+            segments: Arc::new(run_jobs(jobs, is_large).await?),
+            sources: sources.into(),
+            task_ranges: Vec::from_iter(split_hash_space(task_count)),
+            wave_count,
             _reservation: reservation,
         })
     }
 
-    /// Returns the block of the unknown keys.
-    pub async fn fetch_by_scan(
-        &self,
-        dimension: &CachedDimension,
-        caller: &RowCaller,
-    ) -> SqlResult<Block> {
-        fetch_by_scan(dimension, &self.columns, self.unknown_keys.clone(), caller).await
+    pub fn get_wave_count(&self) -> usize {
+        self.wave_count
     }
 
-    /// Returns the block of each segment, given the `fetched` block of the unknown keys.
-    pub fn finish_blocks(self, fetched: Block) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
-        if fetched.hashes != self.unknown_keys
+    /// Returns the block of each segment. `fetch_block` returns that of some ascending hashes.
+    pub async fn build_blocks<F: Future<Output = SqlResult<Block>> + Send>(
+        mut self,
+        fetch_block: impl Fn(ScalarBuffer<u64>) -> F + Sync,
+    ) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
+        if self.wave_count == 1 {
+            let wave = self.unite_all_keys().await?;
+            let fetched = fetch_block(wave.unknown_keys.clone()).await?;
+            return self.finish_blocks(wave, fetched).await;
+        }
+        // The nodes start at different hashes, so that they call different owners at each time.
+        let first_wave = rand::random_range(0..self.wave_count);
+        let tasks_per_wave = self.task_ranges.len() / self.wave_count;
+        let (assembly, fetch_block) = (&self, &fetch_block);
+        let run_wave = |number: usize| async move {
+            let index = (first_wave + number) % assembly.wave_count;
+            let ranges = &assembly.task_ranges[index * tasks_per_wave..][..tasks_per_wave];
+            let wave = assembly.unite_keys(ranges).await?;
+            let fetched = fetch_block(wave.unknown_keys.clone()).await?;
+            SqlResult::Ok((index, assembly.distribute_values(wave, fetched).await?))
+        };
+        let waves = stream::iter(0..self.wave_count).map(run_wave);
+        let mut waves: Vec<_> =
+            waves.buffer_unordered(CONCURRENT_WAVE_COUNT).boxed().try_collect().await?;
+        waves.sort_by_key(|(index, _)| *index);
+        self.concatenate_values(waves.into_iter().flat_map(|(_, values)| values).collect()).await
+    }
+
+    /// Returns all keys as one wave, for [`Self::finish_blocks`].
+    pub async fn unite_all_keys(&mut self) -> SqlResult<Wave> {
+        let wave = self.unite_keys(&self.task_ranges).await;
+        // A refresh would have to copy the buffers that they share.
+        self.sources = Arc::default();
+        wave
+    }
+
+    /// Returns the block of each segment, given the `fetched` block of the unknown keys of `wave`.
+    pub async fn finish_blocks(
+        self,
+        wave: Wave,
+        fetched: Block,
+    ) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
+        let values = self.distribute_values(wave, fetched).await?;
+        self.concatenate_values(values).await
+    }
+
+    fn is_parallel(&self) -> bool {
+        self.task_ranges.len() > 1
+    }
+
+    async fn unite_keys(&self, task_ranges: &[HashRange]) -> SqlResult<Wave> {
+        let wave_range = *task_ranges[0].start()..=*task_ranges[task_ranges.len() - 1].end();
+        self.segments.iter().for_each(|segment| segment.prefetch_range(&wave_range));
+        let unite_range = |range: HashRange| {
+            let (segments, sources) = (Arc::clone(&self.segments), Arc::clone(&self.sources));
+            move || {
+                let lists = segments.iter().map(|segment| segment.read_range(&range));
+                Ok(KeyUnion::unite_keys(&lists.collect::<SqlResult<Vec<_>>>()?, &sources))
+            }
+        };
+        let jobs = task_ranges.iter().cloned().map(unite_range).collect();
+        let results = run_jobs(jobs, self.is_parallel()).await?;
+        let mut unknown_keys = Vec::with_capacity(results.iter().map(|(_, keys)| keys.len()).sum());
+        let append_keys = |(union, keys): (KeyUnion, Vec<u64>)| {
+            let start = unknown_keys.len();
+            unknown_keys.extend(keys);
+            (union, start..unknown_keys.len())
+        };
+        let unions = results.into_iter().map(append_keys).collect();
+        Ok(Wave { unions, unknown_keys: unknown_keys.into() })
+    }
+
+    async fn distribute_values(&self, wave: Wave, fetched: Block) -> SqlResult<Vec<TaskValues>> {
+        if !fetched.hashes.ptr_eq(&wave.unknown_keys) && fetched.hashes != wave.unknown_keys
             || fetched.values.matches.len() != fetched.hashes.len()
         {
             return Err(build_protocol_error("expected a reply for each requested key"));
         }
-        let mut unknown_entries = 0..;
-        let complete_range = |KeyRange { mut pieces, entries, unknown_count }| {
-            pieces.push(
-                fetched
-                    .values
-                    .take_entries(&unknown_entries.by_ref().take(unknown_count).collect_vec()),
-            );
-            if !entries.is_empty() {
-                pieces = vec![
-                    EntryValues::concatenate_pieces(&pieces, &self.columns).take_entries(&entries),
-                ];
+        let distribute = |(union, entries): (KeyUnion, Range<usize>)| {
+            let (values, columns) = (fetched.values.clone(), Arc::clone(&self.columns));
+            move || Ok(union.distribute_values(&values, entries, &columns))
+        };
+        run_jobs(wave.unions.into_iter().map(distribute).collect(), self.is_parallel()).await
+    }
+
+    async fn concatenate_values(
+        self,
+        task_values: Vec<TaskValues>,
+    ) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
+        let mut segment_pieces = vec![Vec::new(); self.segments.len()];
+        for values in task_values {
+            segment_pieces.iter_mut().zip(values).for_each(|(pieces, piece)| pieces.push(piece));
+        }
+        let build_block = |(index, pieces): (usize, Vec<EntryValues>)| {
+            let (segments, columns) = (Arc::clone(&self.segments), Arc::clone(&self.columns));
+            move || {
+                let values = EntryValues::concatenate_pieces(&pieces, &columns);
+                segments[index].finish_block(values)
             }
-            EntryValues::concatenate_pieces(&pieces, &self.columns)
         };
-        let values = match self.ranges.iter().all(|range| range.pieces.is_empty()) {
-            true => fetched.values.clone(),
-            false => EntryValues::concatenate_pieces(
-                &self.ranges.into_iter().map(complete_range).collect_vec(),
-                &self.columns,
-            ),
-        };
-        let build_block = |((id, keys), members): ((BlockId, Arc<StoredKeys>), BooleanBuffer)| {
-            let values = match keys.get_count() < KEYS_PER_RANGE {
-                true => EntryValues::concatenate_pieces(
-                    &[values.take_entries(&list_set_bits(&members))],
-                    &self.columns,
-                ),
-                false => values.filter_entries(&members),
-            };
-            (id, SegmentBlock { keys, values })
-        };
-        Ok(self.segments.into_iter().zip(self.members).map(build_block).collect())
+        let jobs = segment_pieces.into_iter().enumerate().map(build_block).collect();
+        run_jobs(jobs, self.is_parallel()).await
     }
 }
 
@@ -317,4 +305,81 @@ pub(super) fn spread_values(
     let mut ranks = RankIndex::new(matches).find_ranks(&Vec::from_iter(0..matches.len() as u32));
     ranks.iter_mut().for_each(|rank| *rank = last_rank.min(*rank));
     columns.iter().map(|column| column.take_values(&ranks)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use datafusion::execution::memory_pool::GreedyMemoryPool;
+    use parking_lot::Mutex;
+    use rumordb_kernels::{map_values, pack_bits};
+    use rumordb_segment::{Segment, SegmentSchema, SegmentWriter};
+    use rumordb_types::hash::{hash_integer, invert_integer_hash};
+    use rumordb_types::{ColumnDefinition, ColumnId, ColumnType, Value};
+
+    use super::*;
+    use crate::scan::Encoding;
+
+    /// Returns a column with the first `key_count` multiples of `step`, each in `copy_count` rows.
+    fn build_key_column((key_count, step, copy_count): (i64, i64, i64)) -> KeyColumn {
+        let columns = vec![(ColumnId(1), ColumnType::BigInt)];
+        let mut writer = SegmentWriter::for_memory(SegmentSchema { columns, key_columns: vec![] });
+        let keys = (0..copy_count * key_count).map(|row| row * 7919 % key_count * step);
+        writer.append_rows(&[Arc::new(Int64Array::from_iter_values(keys))]).unwrap();
+        let segment = Segment::open_bytes(writer.finish_block().unwrap()).unwrap();
+        KeyColumn::find_column(&Arc::new(segment), ColumnId(1)).unwrap()
+    }
+
+    /// The value of a key is the key itself, and the multiples of 7 have no row.
+    fn build_values(hashes: &[u64], columns: &[Arc<CachedColumn>]) -> EntryValues {
+        let keys = map_values(hashes, invert_integer_hash);
+        let matches = pack_bits(&keys, |key| key % 7 != 0);
+        let build_column =
+            |column| (Arc::clone(column), IntegerVector::from_integers(keys.clone()));
+        EntryValues { matches, columns: columns.iter().map(build_column).collect() }
+    }
+
+    #[tokio::test]
+    async fn waves_fetch_each_key_once_and_give_each_segment_its_values() {
+        let shapes = [(30_000, 1000, 4), (40_000, 3000, 4), (5000, 7000, 4), (45_000, 2000, 1)];
+        let key_columns = shapes.map(build_key_column);
+        assert_eq!(key_columns.each_ref().map(KeySource::can_stream), [true, true, true, false]);
+        let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(8 << 20));
+        let mut contents = Contents::default();
+        // The second column finds the keys of the blocks in `contents`.
+        for id in [1, 2] {
+            let definition = ColumnDefinition {
+                id: ColumnId(id),
+                name: "price".into(),
+                column_type: ColumnType::BigInt,
+                is_nullable: true,
+                is_hidden: false,
+                missing_value: Value::Null,
+            };
+            let encoding = Encoding::Integer(DataType::Int64);
+            let columns = [Arc::new(CachedColumn { definition, encoding, erasures: None })];
+            let assembly = Assembly::start_assembly(&key_columns, &columns, &contents, &pool);
+            let (assembly, fetched_hashes) = (assembly.await.unwrap(), Mutex::new(Vec::new()));
+            assert!(assembly.get_wave_count() > CONCURRENT_WAVE_COUNT);
+            let fetch_block = |hashes: ScalarBuffer<u64>| {
+                fetched_hashes.lock().extend_from_slice(&hashes);
+                std::future::ready(Ok(Block { values: build_values(&hashes, &columns), hashes }))
+            };
+            contents.blocks =
+                assembly.build_blocks(fetch_block).await.unwrap().into_iter().collect();
+            assert!(fetched_hashes.lock().iter().all_unique());
+            for (column, (key_count, step, _)) in key_columns.iter().zip(shapes) {
+                let hashes =
+                    (0..key_count).map(|key| hash_integer(key * step)).sorted().collect_vec();
+                let SegmentBlock { keys, values } = &contents.blocks[&column.get_block_id()];
+                let expected = build_values(&hashes, &columns);
+                assert_eq!(values.matches, expected.matches);
+                assert_eq!(values.columns[0].1.to_integers(), expected.columns[0].1.to_integers());
+                let sample = hashes.iter().copied().step_by(5).collect_vec();
+                let entries = (0..key_count as u32).step_by(5).collect_vec();
+                assert_eq!(keys.find_entries(&sample).unwrap().0, entries);
+            }
+        }
+    }
 }

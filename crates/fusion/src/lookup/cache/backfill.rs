@@ -1,6 +1,6 @@
 //! Builds, in the background, the blocks whose keys are too many for the call of a refresh.
 //!
-//! One step builds about one large block, from a scan of the dimension by its owners. Small steps
+//! One step builds some large blocks, from a scan of the dimension by its owners. Small steps
 //! delay no query and reuse each other's memory. Refreshes continue meanwhile.
 
 use std::cmp::Reverse;
@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rumordb_storage::CutRange;
 use rumordb_types::SqlResult;
 
-use super::assembly::Assembly;
+use super::assembly::{Assembly, fetch_by_scan};
 use super::block::CachedColumn;
 use super::bulk_changes::update_stale_blocks;
 use super::gather::RowCaller;
@@ -21,8 +21,8 @@ use super::state::{CachedDimension, Contents, DimensionCache, KeyColumn, extract
 /// A step builds blocks until it has this many keys, or this part of all missing ones as a divisor.
 const KEYS_PER_STEP: usize = 500_000;
 const STEP_SHARE_DIVISOR: usize = 8;
-/// The bytes of the cache's capacity for each key of a step, which itself needs about 32.
-const CAPACITY_PER_STEP_KEY: usize = 128;
+/// The bytes of the cache's capacity for each key of a step, whose blocks need about 6.
+const CAPACITY_PER_STEP_KEY: usize = 32;
 /// The size of a 64-bit value, divided by the estimate of a value.
 const WIDEST_VALUE_FACTOR: usize = 2;
 /// A step also builds all blocks of up to this many keys.
@@ -90,8 +90,8 @@ pub(super) async fn run_backfill_step(
     // A refresh would have to copy the buffers that `contents` shares.
     drop(contents);
     dimension.remove_blocks(&obsolete_blocks);
-    let fetched = assembly.fetch_by_scan(dimension, caller).await?;
-    let mut blocks = assembly.finish_blocks(fetched)?;
+    let fetch_block = |hashes| fetch_by_scan(dimension, &new_columns, hashes, caller);
+    let mut blocks = assembly.build_blocks(fetch_block).await?;
     blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(&changes))?;
     // If the blocks were discarded meanwhile, a cut before the cause would have them discarded again.
     if dimension.copy_contents().generation == generation {

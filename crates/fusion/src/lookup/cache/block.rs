@@ -1,5 +1,6 @@
 //! The stored values of a dimension's columns for a sorted list of keys.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::BooleanBufferBuilder;
@@ -7,8 +8,8 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::execution::memory_pool::MemoryPool;
 use itertools::Itertools;
 use rumordb_kernels::{
-    IntegerVector, NO_POSITION, build_bitmap, filter_bits, filter_values, list_set_bits, pack_bits,
-    search_sorted_hashes, take_bits,
+    IntegerVector, NO_POSITION, build_bitmap, count_set_bits, filter_bits, filter_values,
+    list_set_bits, pack_bits, search_sorted_hashes, take_bits,
 };
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, Value, VersionVector};
@@ -82,21 +83,31 @@ impl EntryValues {
     }
 
     pub fn take_entries(&self, entries: &[u32]) -> Self {
-        let columns = self.columns.iter();
-        Self {
-            matches: take_bits(&self.matches, entries),
-            columns: columns
-                .map(|(column, values)| (Arc::clone(column), values.take_values(entries)))
-                .collect(),
-        }
+        let matches = match count_set_bits(&self.matches) == self.matches.len() {
+            true => BooleanBuffer::new_set(entries.len()),
+            false => take_bits(&self.matches, entries),
+        };
+        self.map_columns(matches, |values| values.take_stored_values(entries))
     }
 
     pub fn filter_entries(&self, mask: &BooleanBuffer) -> Self {
-        let columns = self
-            .columns
-            .iter()
-            .map(|(column, values)| (Arc::clone(column), values.filter_values(mask)));
-        Self { matches: filter_bits(&self.matches, mask), columns: columns.collect() }
+        self.map_columns(filter_bits(&self.matches, mask), |values| values.filter_values(mask))
+    }
+
+    pub fn slice_entries(&self, entries: Range<usize>) -> Self {
+        let (start, length) = (entries.start, entries.len());
+        let matches = self.matches.slice(start, length);
+        self.map_columns(matches, |values| values.slice_values(start, length))
+    }
+
+    fn map_columns(
+        &self,
+        matches: BooleanBuffer,
+        select_values: impl Fn(&IntegerVector) -> IntegerVector,
+    ) -> Self {
+        let columns = self.columns.iter();
+        let columns = columns.map(|(column, values)| (Arc::clone(column), select_values(values)));
+        Self { matches, columns: columns.collect() }
     }
 
     /// Concatenates `pieces`, each of which has exactly `columns`, in the smallest representation.

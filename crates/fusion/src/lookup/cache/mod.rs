@@ -12,7 +12,8 @@
 //! `items` (`evaluation`). Queries at nearby cuts share those rows (`shared_changes`).
 //!
 //! The block of a new segment is built from the other blocks, and only the keys that none of them
-//! has are fetched (`assembly`). Background tasks (`refresh`, `backfill`) do that for all replicas of
+//! has are fetched (`assembly`, `key_source`, `key_union`).
+//! Background tasks (`refresh`, `backfill`) do that for all replicas of
 //! the node, also those that it scans only after a failure, and move the label to a recent cut.
 //!
 //! Single blocks can be evicted at any time (`budget`), and then move to a file (`spill`). Whatever the
@@ -31,6 +32,8 @@ mod evaluation;
 mod fuzz_tests;
 mod gather;
 mod key_reads;
+mod key_source;
+mod key_union;
 mod protocol;
 mod reader;
 mod refresh;
@@ -54,7 +57,6 @@ pub(crate) use row_reader::{
 use rumordb_execution::Executor;
 use rumordb_types::{ReclaimableCache, SqlResult};
 pub use saved::{restore_dimension_cache, save_dimension_cache};
-pub(crate) use segment_keys::deduplicate_hashes;
 
 /// Makes the node of `executor` keep the dimension columns that its scans look up. All nodes of a
 /// cluster must do so, or none. Call it on the network's runtime.

@@ -2,10 +2,11 @@
 
 use std::cell::LazyCell;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use arrow::buffer::ScalarBuffer;
 use futures::future::{join, try_join_all};
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
@@ -13,7 +14,7 @@ use rumordb_storage::{CutRange, TableSnapshot};
 use rumordb_types::{ColumnId, Distribution, SqlResult};
 use tokio::sync::OwnedMutexGuard;
 
-use super::assembly::Assembly;
+use super::assembly::{Assembly, fetch_by_scan};
 use super::block::{Block, CachedColumn, SegmentBlock};
 use super::bulk_changes::update_stale_blocks;
 use super::evaluation::{Evaluator, list_input_columns};
@@ -24,7 +25,7 @@ use super::segment_keys::{StoredKeys, select_visible_keys};
 use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
 };
-use crate::resources::reserve_memory;
+use crate::resources::{get_memory_limit, reserve_memory};
 use crate::scan::{Program, SegmentScan};
 use crate::specification::{DimensionSource, Lookup, LookupMethod, ScanSpecification};
 
@@ -37,7 +38,9 @@ const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
 /// A selective scan reads up to this many keys from their owners, instead of from blocks, unless
 /// such scans are frequent.
 const MAX_READ_KEY_COUNT: usize = 64;
-/// How long a query waits while no build of another ends. Admission control may have paused that.
+/// The blocks of one build take at most this part of the free memory of queries, as a divisor.
+const BUILD_MEMORY_DIVISOR: usize = 4;
+/// How long a query waits while the build of another makes no progress. Admission control may have paused that.
 const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// A query whose cut is this much older than the stable frontier leaves the cache as it is.
 const MAX_CUT_AGE_MICROSECONDS: u64 = 10_000_000;
@@ -50,6 +53,8 @@ pub(crate) struct CacheReader {
     lookups: Vec<CachedLookup>,
     /// Whether the task has inserted blocks since its last eviction.
     has_new_blocks: AtomicBool,
+    /// The scans of all segment groups of the task, in their order.
+    task_scans: OnceLock<Vec<Weak<SegmentScan>>>,
 }
 
 /// A join of a stored integer column with the primary key of a hash-split table.
@@ -80,6 +85,12 @@ struct NewBlocks {
     blocks: Vec<(BlockId, SegmentBlock)>,
     /// Whether they enter the cache. The others are cheap to build again, and valid only for this query.
     is_kept: bool,
+}
+
+impl CachedLookup {
+    fn find_key_column(&self, scan: &SegmentScan) -> Option<KeyColumn> {
+        KeyColumn::find_column(&scan.segment, scan.program.table.columns[self.key_column].id)
+    }
 }
 
 impl LookupPlan<'_> {
@@ -160,7 +171,43 @@ impl CacheReader {
             environment: Some(Arc::clone(environment)),
         };
         let (environment, has_new_blocks) = (Arc::clone(environment), AtomicBool::new(false));
-        Ok(Self { cache, caller, environment, lookups, has_new_blocks })
+        Ok(Self {
+            cache,
+            caller,
+            environment,
+            lookups,
+            has_new_blocks,
+            task_scans: OnceLock::new(),
+        })
+    }
+
+    /// Announces the `scans` of all segment groups, in their order. A large build then includes other
+    /// segment groups, so that it fetches the keys which they share only once.
+    pub fn announce_scans(&self, scans: Vec<Weak<SegmentScan>>) {
+        self.task_scans.get_or_init(|| scans);
+    }
+
+    /// Returns `segment_group`, and as many other unresolved scans of the task as one build has memory for.
+    fn extend_segment_group(&self, segment_group: &[Arc<SegmentScan>]) -> Vec<Arc<SegmentScan>> {
+        // The blocks of an old cut do not enter the cache.
+        let task_scans = self.task_scans.get().filter(|_| self.is_cut_recent());
+        let is_own = |scan: &Arc<_>| segment_group.iter().any(|own| Arc::ptr_eq(own, scan));
+        let other_scans =
+            (task_scans.into_iter().flatten().filter_map(Weak::upgrade)).filter(|scan| {
+                !is_own(scan)
+                    && self.lookups.iter().any(|lookup| !scan.has_lookup_table(lookup.index))
+            });
+        let pool = self.environment.get_memory_pool();
+        let mut free_size =
+            get_memory_limit(pool).saturating_sub(pool.reserved()) / BUILD_MEMORY_DIVISOR;
+        let fits_memory = |scan: &Arc<SegmentScan>| {
+            let sizes = self.lookups.iter().filter_map(|lookup| {
+                Some(lookup.find_key_column(scan)?.estimate_block_size(lookup.columns.len()))
+            });
+            free_size = free_size.saturating_sub(sizes.sum());
+            free_size > 0 || is_own(scan)
+        };
+        segment_group.iter().cloned().chain(other_scans).take_while(fits_memory).collect()
     }
 
     /// Sets those lookup tables of `segment_group` that blocks can supply. After a failure the ordinary
@@ -224,9 +271,16 @@ impl CacheReader {
                     update_stale_blocks(dimension, stale, &reader.caller).await;
                 }
             }
-            let result = reader.execute_plans(reader.plan_lookups(&segment_group)?).await;
-            result
-                .inspect(|_| reader.cache.build_end.notify_waiters())
+            let scans = reader.extend_segment_group(&segment_group);
+            let mut plans = reader.plan_lookups(&scans)?;
+            // The other segments will find their blocks in the cache.
+            plans.retain_mut(|plan| {
+                plan.scans
+                    .retain(|(scan, _)| segment_group.iter().any(|own| Arc::ptr_eq(own, scan)));
+                !plan.scans.is_empty()
+            });
+            (reader.execute_plans(plans).await)
+                .inspect(|_| reader.cache.build_progress.notify_waiters())
                 .inspect_err(|_| *failure_time = Some(Instant::now()))
         };
         let (executor, query) = (Arc::clone(&self.caller.executor), self.caller.query);
@@ -245,11 +299,12 @@ impl CacheReader {
         let mut lock = pin!(Arc::clone(&self.cache.build_failure_time).lock_owned());
         loop {
             let wait_timeout = self.caller.read_plan.deadline.limit_timeout(BUILD_WAIT_TIMEOUT);
-            let build_end = tokio::time::timeout(wait_timeout, self.cache.build_end.notified());
+            let build_progress =
+                tokio::time::timeout(wait_timeout, self.cache.build_progress.notified());
             tokio::select! {
                 biased;
                 guard = &mut lock => return Ok(Some(guard)),
-                result = build_end => result.map_err(build_unavailable_error)?,
+                result = build_progress => result.map_err(build_unavailable_error)?,
             }
             if !self.needs_large_build(segment_group)? {
                 return Ok(None);
@@ -314,8 +369,7 @@ impl CacheReader {
         let can_spill = LazyCell::new(|| self.cache.can_spill());
         let (mut scans, mut new_columns) = (Vec::new(), Vec::new());
         for scan in segment_group.iter().filter(|scan| !scan.has_lookup_table(lookup.index)) {
-            let column_id = scan.program.table.columns[lookup.key_column].id;
-            let Some(column) = KeyColumn::find_column(&scan.segment, column_id) else { continue };
+            let Some(column) = lookup.find_key_column(scan) else { continue };
             if lookup.is_selective {
                 new_columns.push(column.clone());
             } else if !contents.has_block(column.get_block_id(), &lookup.columns) {
@@ -371,25 +425,27 @@ impl CacheReader {
             Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool).await?;
         let is_first = !plan.contents.has_any_block(columns) && !plan.lookup.is_selective;
         let is_kept = is_first || plan.is_large();
-        let is_scanned = is_first
-            || (is_kept || plan.lookup.is_selective)
-                && !prefers_key_reads(assembly.unknown_keys.len());
-        let fetched = if is_scanned {
+        let wave_count = assembly.get_wave_count();
+        let fetch_block = |hashes: ScalarBuffer<u64>| async move {
+            let key_count = hashes.len() * wave_count;
+            if !is_kept && !plan.lookup.is_selective {
+                let keys = plan.select_visible_keys(&hashes)?;
+                return self.fetch_keys(plan.lookup, &hashes, &keys).await;
+            } else if !is_first && prefers_key_reads(key_count) {
+                return self.fetch_keys(plan.lookup, &hashes, &hashes).await;
+            }
             // The background work waits for a large fetch. Frequent small ones must not starve it.
-            let is_large = assembly.unknown_keys.len() > MAX_SMALL_KEY_COUNT;
-            let defer_refresh = || is_large.then(|| dimension.record_scan());
+            let defer_refresh =
+                || (key_count > MAX_SMALL_KEY_COUNT).then(|| dimension.record_scan());
             defer_refresh();
-            let fetched = assembly.fetch_by_scan(dimension, &self.caller).await?;
+            let fetched = fetch_by_scan(dimension, columns, hashes, &self.caller).await?;
             defer_refresh();
-            fetched
-        } else {
-            let keys = match is_kept {
-                true => assembly.unknown_keys.to_vec(),
-                false => plan.select_visible_keys(&assembly.unknown_keys)?,
-            };
-            self.fetch_keys(plan.lookup, &assembly.unknown_keys, &keys).await?
+            if wave_count > 1 {
+                self.cache.build_progress.notify_waiters();
+            }
+            Ok(fetched)
         };
-        Ok(NewBlocks { blocks: assembly.finish_blocks(fetched)?, is_kept })
+        Ok(NewBlocks { blocks: assembly.build_blocks(fetch_block).await?, is_kept })
     }
 
     /// Returns the block of the ascending `hashes`, in which only its subset `keys` can have rows.

@@ -13,7 +13,7 @@ use rumordb_execution::{Executor, QueryId};
 use rumordb_storage::CutRange;
 use rumordb_types::{SqlResult, SqlState, VersionVector};
 
-use super::assembly::Assembly;
+use super::assembly::{Assembly, Wave};
 use super::backfill::{choose_unspilled_blocks, run_backfill_step};
 use super::block::{Block, CachedColumn};
 use super::gather::{RowCaller, prefers_key_reads};
@@ -44,7 +44,7 @@ struct Refresh {
     /// The label and the generation of the blocks that `assembly` has read.
     label: Option<CutRange>,
     generation: u64,
-    assembly: Option<Assembly>,
+    assembly: Option<(Assembly, Wave)>,
     /// Whether other blocks than those of `assembly` are missing.
     needs_backfill: bool,
     obsolete_blocks: Vec<BlockId>,
@@ -113,7 +113,7 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
             refresh.dimension.remove_blocks(&refresh.obsolete_blocks);
             continue;
         }
-        let keys = refresh.assembly.as_ref().map_or(&[][..], |assembly| &assembly.unknown_keys);
+        let keys = refresh.assembly.as_ref().map_or(&[][..], |(_, wave)| &wave.unknown_keys);
         request.extend_request(
             Some(label),
             &[refresh.dimension.build_request(&refresh.columns, keys)],
@@ -140,7 +140,7 @@ async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
     caller.executor.get_node_state::<RecentCuts>().record_cut(&response.cut.vector, is_continuous);
     let shared = Arc::new((response, caller));
     for (mut refresh, changes) in advanced {
-        refresh.add_blocks(&shared.0, &changes)?;
+        refresh.add_blocks(&shared.0, &changes).await?;
         refresh.start_backfill(Arc::clone(&shared));
     }
     Ok(())
@@ -162,9 +162,14 @@ impl Refresh {
         let pool = caller.executor.get_memory_pool();
         let assembly = match &missing[..small_count] {
             [] => None,
-            small => Some(Assembly::start_assembly(small, &columns, &contents, pool).await?),
+            small => {
+                let mut assembly =
+                    Assembly::start_assembly(small, &columns, &contents, pool).await?;
+                let wave = assembly.unite_all_keys().await?;
+                Some((assembly, wave))
+            }
         };
-        let assembly = assembly.filter(|assembly| prefers_key_reads(assembly.unknown_keys.len()));
+        let assembly = assembly.filter(|(_, wave)| prefers_key_reads(wave.unknown_keys.len()));
         let needs_backfill = missing.len() > if assembly.is_some() { small_count } else { 0 };
         if needs_backfill {
             // The inputs of a merge supply the block of its result.
@@ -197,12 +202,12 @@ impl Refresh {
         Ok(changes)
     }
 
-    fn add_blocks(&mut self, response: &RowResponse, changes: &Block) -> SqlResult<()> {
-        if let Some((assembly, rows)) =
+    async fn add_blocks(&mut self, response: &RowResponse, changes: &Block) -> SqlResult<()> {
+        if let Some(((assembly, wave), rows)) =
             self.assembly.take().zip(response.find_table(self.dimension.schema.id))
         {
             let fetched = Block::from_rows(&rows.requested_rows, &rows.column_ids, &self.columns)?;
-            let mut blocks = assembly.finish_blocks(fetched)?;
+            let mut blocks = assembly.finish_blocks(wave, fetched).await?;
             blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(changes))?;
             self.dimension.insert_blocks(&blocks, &response.cut.vector);
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::buffer::ScalarBuffer;
-use rumordb_kernels::{IntegerVector, find_slice, map_values};
-use rumordb_segment::{Column, Dictionary, DictionaryIndex, Fingerprints, Segment, sort_hashes};
+use rumordb_kernels::{IntegerVector, deduplicate_hashes, find_slice, map_values};
+use rumordb_segment::{Column, Dictionary, DictionaryIndex, Fingerprints, Segment};
 use rumordb_types::SqlResult;
 use rumordb_types::hash::hash_integer;
 
@@ -234,22 +234,6 @@ pub(super) fn select_visible_keys(
         .map(|(&key, _)| hash_integer(key))
         .filter(|hash| hashes.binary_search(hash).is_ok())
         .collect())
-}
-
-/// Returns the distinct `hashes` in ascending order, and the index among those of each of `hashes`.
-pub(crate) fn deduplicate_hashes(hashes: &[u64]) -> (Vec<u64>, Vec<u32>) {
-    let (mut sorted, mut entries, mut last_entry) = (sort_hashes(hashes), vec![0; hashes.len()], 0);
-    // Reading it from the list would make each iteration wait for the store of the previous one.
-    let mut previous_hash = sorted.hashes.first().copied().unwrap_or(0);
-    for (index, &unsorted_index) in sorted.row_indices.iter().enumerate() {
-        let hash = sorted.hashes[index];
-        last_entry += usize::from(hash != previous_hash);
-        (sorted.hashes[last_entry], previous_hash) = (hash, hash);
-        entries[unsorted_index as usize] = last_entry as u32;
-    }
-    sorted.hashes.truncate(last_entry + 1);
-    sorted.hashes.shrink_to_fit();
-    (sorted.hashes, entries)
 }
 
 /// Returns the start and the size of the column's range, if that is small and at most the row count.

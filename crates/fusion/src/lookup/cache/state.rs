@@ -62,8 +62,8 @@ pub(super) struct DimensionCache {
     dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
     /// When a query last failed to build large blocks. It is locked during such a build.
     pub build_failure_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
-    /// Notified after each successful build of a query.
-    pub build_end: tokio::sync::Notify,
+    /// Notified after each successful build of a query, and after each of its waves.
+    pub build_progress: tokio::sync::Notify,
 }
 
 pub(super) struct CachedDimension {
