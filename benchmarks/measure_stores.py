@@ -197,11 +197,12 @@ def run_store_fleet(directory: Path, office: Connection, arguments: argparse.Nam
     ]
     password = secrets.token_hex()
     entries: list[dict[str, object]] = []
-    for store_id in set(range(1, STORE_COUNT + 1)).difference(process_ids):
-        role_sql = f"CREATE ROLE store_{store_id} LOGIN PASSWORD '{password}'"
-        office.execute(f"{role_sql}; CALL rumordb.add_store({store_id}, 'shop')".encode())
-        gateway = gateways[store_id % len(gateways)]
-        entries.append({"store_id": store_id, "gateway": gateway, "password": password})
+    with office.transaction():
+        for store_id in set(range(1, STORE_COUNT + 1)).difference(process_ids):
+            role_sql = f"CREATE ROLE store_{store_id} LOGIN PASSWORD '{password}'"
+            office.execute(f"{role_sql}; CALL rumordb.add_store({store_id}, 'shop')".encode())
+            gateway = gateways[store_id % len(gateways)]
+            entries.append({"store_id": store_id, "gateway": gateway, "password": password})
     with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         stores = [stack.enter_context(start_store(directory, index)) for index in process_ids]
         entries += [
