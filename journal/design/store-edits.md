@@ -66,6 +66,7 @@ A first attempt to reproduce it failed, because the store must receive changes w
 | **A stamp names the pending overwrite from which the transaction has read each column** | Chosen. It does not depend on what the cluster has changed, so the outbox restores it, and a commit reads only a snapshot of a map in memory. |
 
 If the overwrite applies, it is the column's writer, and nothing more is listed. Otherwise the next overwrite lists the cluster's value, also if that has never changed: only the rejected transaction had read it.
+The first version dropped a mark once the copy's cut had the overwrite, but that commit can still become void. A mark now lasts until the outbox releases its entry, and the replay ignores it if the key has that entry and the read cut covers it.
 The mark has the overwrite's sequence, because that can also hide an earlier write of another till. The map has one entry of two integers for each overwritten value, and none for an increment.
 
 ## Erasure

@@ -40,6 +40,11 @@ struct CurrentStamp {
 }
 
 impl AppliedSequences {
+    fn contains_sequence(&self, sequence: u64) -> bool {
+        sequence <= self.replicated_sequence
+            || self.later_sequences.binary_search(&sequence).is_ok()
+    }
+
     /// Adds `stamp`, and returns whether its transaction is new.
     fn add_stamp(&mut self, stamp: &Stamp) -> bool {
         let sequences = &mut self.later_sequences;
@@ -78,8 +83,8 @@ impl KeyStamps {
         self.hidden_writes.is_hidden(commit, stamp, writer)
     }
 
-    /// Returns whether the next operation of `commit` has read `column` from a pending overwrite that has
-    /// hidden `writer`. That overwrite has then not applied, or precedes `writer`.
+    /// Returns whether the next operation of `commit` has read `column` from an overwrite of its store that has
+    /// hidden `writer`. That overwrite was on top of the read cut, or was in that cut and has become void.
     pub fn is_hidden_at_store(&self, commit: CommitId, column: ColumnId, writer: CommitId) -> bool {
         let Some(CurrentStamp { stamp, .. }) = self.get_current(commit) else { return false };
         let overwrite = stamp.pending_overwrites.iter().find(|(other, _)| *other == column);
@@ -87,7 +92,10 @@ impl KeyStamps {
             let is_seen = |&(boot, sequence): &(StoreBoot, u64)| {
                 sequence >= start_sequence && stamp.has_seen_transaction(boot, sequence)
             };
-            writer != commit && !self.commits.get(&writer).is_some_and(is_seen)
+            let applied = self.boots.get(&stamp.find_boot(start_sequence));
+            let is_in_cut = start_sequence <= stamp.covered_sequence
+                && applied.is_some_and(|applied| applied.contains_sequence(start_sequence));
+            !is_in_cut && writer != commit && !self.commits.get(&writer).is_some_and(is_seen)
         })
     }
 

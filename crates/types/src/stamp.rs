@@ -28,12 +28,14 @@ pub struct Stamp {
     pub replicated_sequence: u64,
     /// The transaction has read the outbox up to this sequence.
     pub read_sequence: u64,
+    /// Its read cut has the outbox up to this sequence.
+    pub covered_sequence: u64,
     /// The ids of earlier boots, each with its last sequence that the disk of `boot` had.
     pub earlier_boots: Vec<(i64, u64)>,
     /// If present, an update applies only to a row that has the store's id in this column.
     pub store_column: Option<ColumnId>,
-    /// The columns of the key whose values the transaction has read from an overwrite outside its read cut,
-    /// each with that overwrite's sequence. It has seen only the store's writes of them from that sequence on.
+    /// The columns of the key that an earlier transaction has overwritten, each with the sequence of the last
+    /// one, unless the store knew that to be replicated.
     pub pending_overwrites: Vec<(ColumnId, u64)>,
 }
 
@@ -53,6 +55,13 @@ impl Stamp {
             self.earlier_boots.iter().copied().chain([(self.boot.boot_id, self.sequence)]);
         boot.store_id == self.boot.store_id
             && boots.any(|(id, last)| id == boot.boot_id && sequence <= last)
+    }
+
+    /// Returns the boot that has acknowledged the earlier transaction with `sequence`.
+    pub fn find_boot(&self, sequence: u64) -> StoreBoot {
+        let boots = self.earlier_boots.iter().filter(|(_, last)| sequence <= *last);
+        let boot_id = boots.min_by_key(|(_, last)| last).map_or(self.boot.boot_id, |&(id, _)| id);
+        StoreBoot { boot_id, ..self.boot }
     }
 
     /// Returns whether this transaction has also read that one.

@@ -44,6 +44,8 @@ struct Transaction {
     read_cut: VersionVector,
     /// Whether each of its copies has only a receipt.
     is_rejected: bool,
+    /// Whether those copies had its writes when its store read them, and have become void since.
+    is_void: bool,
 }
 
 #[derive(Clone, Default)]
@@ -120,6 +122,7 @@ impl History {
                         local_reads,
                         read_cut,
                         is_rejected: false,
+                        is_void: false,
                     });
                     history.add_commit(gateway, vec![history.transactions.len() - 1], 0, random);
                 }
@@ -177,11 +180,14 @@ impl History {
         let last_sequences =
             BTreeMap::from_iter(stamps.map(|stamp| (stamp.boot.boot_id, stamp.sequence)));
         let earlier_boots = last_sequences.into_iter().collect();
+        let covered = store.outbox.iter().take_while(|&&index| self.has_copy(&store.cut, index));
+        let is_rejected = scenario.has_rejections && random.random_ratio(1, 4);
         let stamp = Stamp {
             boot: StoreBoot { store_id, boot_id: store.boot_id },
             sequence: length + 1,
             replicated_sequence: 0,
             read_sequence,
+            covered_sequence: covered.count() as u64,
             earlier_boots,
             store_column: None,
             pending_overwrites: Vec::new(),
@@ -191,7 +197,8 @@ impl History {
             operations: self.generate_operations(scenario, random),
             local_reads: store.outbox[..read_sequence as usize].iter().copied().collect(),
             read_cut: store.cut.clone(),
-            is_rejected: scenario.has_rejections && random.random_ratio(1, 4),
+            is_rejected,
+            is_void: is_rejected && random.random(),
         });
         store.outbox.push(self.transactions.len() - 1);
     }
@@ -227,7 +234,9 @@ impl History {
             .chain(later)
             .take(random.random_range(1..8))
             .collect();
-        let replicated_sequence = random.random_range(0..=start.min(held_count)) as u64;
+        let valid = store.outbox.iter().take_while(|&&index| !self.transactions[index].is_void);
+        let replicated_sequence =
+            random.random_range(0..=start.min(held_count).min(valid.count())) as u64;
         self.add_commit(gateway, indices, replicated_sequence, random);
     }
 
@@ -293,11 +302,10 @@ impl History {
         })
     }
 
-    /// Returns what the local copy that `reader` has read records for the row `id`.
+    /// Returns what the local copy that `reader` has read records for the row `id`, if it has released no entry.
     fn list_pending_overwrites(&self, reader: &Transaction, id: &Value) -> Vec<(ColumnId, u64)> {
         let pending =
-            reader.local_reads.iter().filter(|&&index| !self.has_copy(&reader.read_cut, index));
-        let pending = pending.map(|&index| &self.transactions[index]).collect_vec();
+            reader.local_reads.iter().map(|&index| &self.transactions[index]).collect_vec();
         let columns = self.schema.columns.iter().enumerate().filter_map(|(index, column)| {
             let last = pending.iter().rfind(|other| self.replaces_column(other, id, index))?;
             Some((column.id, last.stamp.as_ref()?.sequence))
@@ -316,7 +324,10 @@ impl History {
         };
         let copies = self.list_commits(&reader.read_cut).flat_map(|held| &held.transactions);
         let is_read = |&&index: &&usize| {
-            !self.transactions[index].is_rejected || !self.has_copy(&reader.read_cut, index)
+            let Transaction { is_rejected, is_void, .. } = self.transactions[index];
+            !is_rejected
+                || !self.has_copy(&reader.read_cut, index)
+                || is_void && reader.local_reads.contains(&index)
         };
         let read_order = copies.chain(&reader.local_reads).unique().filter(is_read);
         let later = read_order.skip_while(|&&index| index != writer).skip(1);
@@ -534,6 +545,7 @@ fn deletion_erases_each_copy_of_the_writes_of_its_store() {
             sequence,
             replicated_sequence: 0,
             read_sequence: sequence - 1,
+            covered_sequence: 0,
             earlier_boots: Vec::new(),
             store_column: None,
             pending_overwrites: Vec::new(),
@@ -586,6 +598,7 @@ fn hidden_write_that_an_increment_has_displaced_is_listed() {
             sequence,
             replicated_sequence: 0,
             read_sequence: sequence - 1,
+            covered_sequence: 0,
             earlier_boots: Vec::new(),
             store_column: None,
             pending_overwrites: Vec::new(),

@@ -44,6 +44,7 @@ impl LocalCopy {
         position: FeedPosition,
         tables: &[Vec<Bytes>],
     ) -> SqlResult<()> {
+        self.current.overwrites.remove_released(self.outbox.get_released_sequence());
         if position.is_start_replicated {
             self.read_cut.clone_from(&self.current.cut);
             self.current.replicated_cut.clone_from(&self.current.cut);
@@ -93,12 +94,11 @@ impl LocalCopy {
         if has_changed_row {
             self.read_cut = Some(position.cut.clone());
         }
-        let mut state = CopyState {
+        let state = CopyState {
             cut: Some(position.cut),
             covered_sequence: new_sequence,
             ..self.current.clone()
         };
-        state.overwrites.remove_covered(new_sequence);
         self.write_states(&[&state]).await.map(|()| self.current = state)
     }
 
@@ -117,12 +117,8 @@ impl LocalCopy {
             let transactions;
             (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
             for operation in iter_operations(&state.tables, &local_tables, &transactions) {
-                let (index, (sequence, _)) = (operation.table_index, operation.position);
-                overwrites.add_operation(
-                    &local_tables[index].schema,
-                    sequence,
-                    &operation.operation,
-                );
+                let index = operation.table_index;
+                overwrites.add_operation(&local_tables[index].schema, &operation);
                 operations[index].push(operation);
                 if operations[index].len() == OPERATIONS_PER_COMMIT {
                     self.commit_operations(state, &local_tables, &mut operations).await?;
@@ -131,6 +127,25 @@ impl LocalCopy {
         }
         self.commit_operations(state, &local_tables, &mut operations).await?;
         Ok((sequence, overwrites))
+    }
+
+    /// Returns the overwrites of the entries in the cut of `state` that the outbox has not released.
+    pub(super) async fn read_covered_overwrites(
+        &self,
+        state: &CopyState,
+    ) -> SqlResult<PendingOverwrites> {
+        let local_tables = self.list_local_tables(state)?;
+        let (mut sequence, mut overwrites) =
+            (self.outbox.get_released_sequence(), PendingOverwrites::default());
+        while sequence < state.covered_sequence {
+            let transactions;
+            (transactions, sequence) =
+                self.read_transactions(sequence, state.covered_sequence).await?;
+            for pending in iter_operations(&state.tables, &local_tables, &transactions) {
+                overwrites.add_operation(&local_tables[pending.table_index].schema, &pending);
+            }
+        }
+        Ok(overwrites)
     }
 
     /// Applies and removes the operations of each of the `local_tables` of `state`.

@@ -82,7 +82,7 @@ struct CopyState {
     covered_sequence: u64,
     /// A local commit that the state presumes. A damaged log can have lost it.
     last_commit: Option<CommitId>,
-    /// Those of the applied entries after `covered_sequence`.
+    /// Those of the applied entries that the outbox has not released.
     #[serde(skip)]
     overwrites: PendingOverwrites,
 }
@@ -123,6 +123,7 @@ impl LocalCopy {
             }
         }
         copy.applied_sequence = copy.current.covered_sequence;
+        copy.current.overwrites = copy.read_covered_overwrites(&copy.current).await?;
         copy.read_cut.clone_from(&copy.current.cut);
         copy.drop_unused_tables().await?;
         copy.register_tables(&copy.current);
@@ -174,6 +175,7 @@ impl LocalCopy {
         let position = ReadPosition {
             cut: self.read_cut.clone(),
             sequence: self.applied_sequence,
+            covered_sequence: self.current.covered_sequence,
             earlier_boots: self
                 .outbox
                 .get_earlier_boots()

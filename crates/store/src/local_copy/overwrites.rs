@@ -1,27 +1,26 @@
-//! The values of the local copy that come from a pending overwrite.
+//! The values of the local copy that an entry of the outbox has overwritten.
 //!
 //! Such an overwrite hides each change of the cluster, although the copy's cut has that change. It lists the
 //! change as a conflict when it applies, but it can be rejected or become void. So each later edit of the
-//! value names the overwrite, and counts as having seen only the store's transactions from that one on.
+//! value names the overwrite. Unless that is a valid part of its cut, the edit counts as having seen only the
+//! store's transactions from that one on.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use imbl::OrdMap;
 use rumordb_types::{ColumnId, Operation, TableSchema};
 
-/// The last pending sequence that has overwritten a value, by the hash of its table, key and column.
+use super::operations::PendingOperation;
+
+/// The last unreleased sequence that has overwritten a value, by the hash of its table, key and column.
 /// A clone is a cheap snapshot. The outbox restores the map after a restart.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PendingOverwrites(OrdMap<u64, u64>);
 
 impl PendingOverwrites {
-    /// Adds `operation` of the entry with `sequence`, on the local table with `schema`.
-    pub(super) fn add_operation(
-        &mut self,
-        schema: &TableSchema,
-        sequence: u64,
-        operation: &Operation,
-    ) {
+    /// Adds `pending`, which writes the local table with `schema`.
+    pub(super) fn add_operation(&mut self, schema: &TableSchema, pending: &PendingOperation) {
+        let (operation, (sequence, _)) = (&pending.operation, pending.position);
         let mut add_column = |column| self.0.insert(hash_cell(schema, operation, column), sequence);
         match operation {
             Operation::Delete { .. } => _ = add_column(None),
@@ -34,10 +33,10 @@ impl PendingOverwrites {
         }
     }
 
-    /// Removes the overwrites of the entries up to `covered_sequence`.
-    pub(super) fn remove_covered(&mut self, covered_sequence: u64) {
+    /// Removes the overwrites of the entries up to `released_sequence`, which are replicated and in the cut.
+    pub(super) fn remove_released(&mut self, released_sequence: u64) {
         for (cell, &sequence) in &self.0.clone() {
-            if sequence <= covered_sequence {
+            if sequence <= released_sequence {
                 self.0.remove(cell);
             }
         }

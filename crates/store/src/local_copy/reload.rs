@@ -64,6 +64,7 @@ impl LocalCopy {
     pub async fn finish_reload(&mut self, position: FeedPosition) -> SqlResult<()> {
         let covered_sequence = self.outbox.find_covered_sequence(&position.sequences);
         self.staged.covered_sequence = covered_sequence;
+        self.staged.overwrites = self.read_covered_overwrites(&self.staged).await?;
         let (applied_sequence, overwrites) =
             self.apply_outbox(&self.staged.clone(), covered_sequence).await?;
         self.staged.overwrites = overwrites;

@@ -45,6 +45,8 @@ pub struct ReadPosition {
     pub cut: Option<String>,
     /// The copy had the entries of the outbox up to this sequence.
     pub sequence: u64,
+    /// Those up to this sequence were in the copy's cut.
+    pub covered_sequence: u64,
     /// The last boots that had entries when this one started, each with its last sequence.
     pub earlier_boots: Vec<(BootId, u64)>,
     /// An entry has only those of its edited rows, in [`WrittenRow::pending_overwrites`].
@@ -111,8 +113,8 @@ pub struct WrittenRow<'a> {
     pub edits: Vec<ColumnEdit<&'a str>>,
     /// What an upsert has done in the local copy.
     pub branch: UpsertBranch,
-    /// For an edit, the index of each column whose value came from a pending entry's overwrite, and that
-    /// entry's sequence.
+    /// For an edit, the index of each column that an entry of the outbox had overwritten, and the last
+    /// such entry's sequence.
     pub pending_overwrites: Vec<(usize, u64)>,
 }
 

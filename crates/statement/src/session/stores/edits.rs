@@ -49,6 +49,7 @@ pub(super) fn build_operations(
             let stamp = Arc::new(Stamp {
                 sequence: *sequence,
                 read_sequence: transaction.read_position.sequence,
+                covered_sequence: transaction.read_position.covered_sequence,
                 ..converter.stamp.clone()
             });
             let (table_index, mut operations) = (converter.resolution.table_index, Vec::new());

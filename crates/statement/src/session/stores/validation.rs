@@ -207,6 +207,7 @@ impl Validator {
             sequence: 0,
             replicated_sequence: self.replicated_sequence,
             read_sequence: 0,
+            covered_sequence: 0,
             earlier_boots: self.earlier_boots.clone(),
             store_column: published.store_column.map(|column| published.columns[column].0),
             pending_overwrites: Vec::new(),
