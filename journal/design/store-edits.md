@@ -107,6 +107,7 @@ a crash between the two would apply a covered increment again.
 
 A store had 149 MiB resident, of which 37 MiB were its own. The rest are clean pages of an executable with 170 MiB of code, which the kernel maps around each fault.
 `MADV_RANDOM` and `MADV_NOHUGEPAGE` on those mappings changed nothing, with a warm or a cold page cache: the peak stayed between 134 and 143 MiB in a short run.
+At a61d15bc, a store has 140 MiB resident when it starts to serve, of which 22 MiB are its own, and 161 MiB after one query. With the executable on tmpfs, that is 112 and 135 MiB.
 Unmapping them periodically would lower the figure and free no memory, so it was not built. A smaller executable for stores, or one whose functions are ordered by use, would help. Neither was tried.
 
 ## Tests

@@ -31,10 +31,15 @@ largest group with its next request. A buffer of past changes at the gateway wou
 DDL makes all stores reload at once, so pages take turns too. They have permits of their own, because one page can need a long scan. No permit is held while a store receives a response.
 That limit was not measured alone.
 
-## The comparison with direct writes is open
+## The comparison with direct writes
 
 One pair of runs of the last build, after two rounds of warm-up, met load averages of 108 and 137. Direct writes reached 38,000 rows/s, with a p99 of 5.4 s. The stores reached 60,000, with 43 s; the cluster
 got 3.7 cores there, and had used 5.9 for that work before. All answers were exact, and the median query used 0.05 CPU seconds in both. Neither latency says whether stores raise the p99 by more than a fifth.
+
+On a machine without other work, a61d15bc had a p99 of 97, 110 and 94 ms with direct writes. With stores it had 71 ms, and 336 ms in a run whose virtual CPUs waited 258 s for the host, against 1 to 5 s in the others.
+A third run with stores hit the time limit while it added the roles one commit at a time, so the benchmark now adds them in one transaction. The 9 s for a price change and the 12.8 ms for a sale with a decrement
+came from the saturated machine: they are at most 3.9 s and 4.3 ms there. That sale takes 2.5 ms of the store's CPU time, a third of it in the kernel, and no function of the store has more than 6%.
+What remains is the second commit, through the log and the threads of the one-node cluster. Applying pending edits only in memory would remove it, and was not built.
 
 ## The cost of a store
 
