@@ -45,7 +45,7 @@ const READ_GROWTH_FACTOR: usize = 8;
 /// How late a request is when [`wait_for_outage`] sends its first probes.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
-/// This long after its timeout, a request that one replica has refused probes the others. It fails unless
+/// From this long after its timeout on, a request that one replica has refused probes the others. It fails unless
 /// one answers [`LAST_PROBE_COUNT`] consecutive probes within [`LAST_PROBE_TIMEOUT`].
 const REFUSAL_MARGIN: Duration = Duration::from_millis(300);
 const LAST_PROBE_COUNT: usize = 3;
@@ -228,16 +228,17 @@ async fn read_partition_rows(
     // The refusal of a replica behind a saturated link can take many seconds to arrive.
     let silence = async {
         sleep(request.timeout + REFUSAL_MARGIN).await;
+        while awaited_nodes.lock().len() == replica_count {
+            sleep(PROBE_DELAY).await;
+        }
         let nodes = awaited_nodes.lock().clone();
         let mut probes =
             FuturesUnordered::from_iter(nodes.iter().map(|&node| probe_repeatedly(network, node)))
                 .filter(|result| ready(result.is_ok()));
-        if nodes.len() == replica_count
-            || matches!(
-                timeout_at(Instant::now() + LAST_PROBE_TIMEOUT, probes.next()).await,
-                Ok(Some(_))
-            )
-        {
+        if matches!(
+            timeout_at(Instant::now() + LAST_PROBE_TIMEOUT, probes.next()).await,
+            Ok(Some(_))
+        ) {
             pending().await
         }
     };

@@ -228,9 +228,9 @@ fn replica_set_that_is_lost_shortly_before_the_deadline_is_named_within_ten_seco
 #[test]
 fn replicas_behind_a_flapping_link_are_named_within_ten_seconds() {
     let mut faults = vec![(0, NodeId(3), Condition::Lagging)];
-    for (node, time) in itertools::iproduct!([NodeId(4), NodeId(5)], (0..30_000).step_by(3000)) {
+    for (node, time) in itertools::iproduct!([NodeId(4), NodeId(5)], (0..30_000).step_by(4000)) {
         let slow = Condition::Running { slowdown: 1000 };
-        faults.extend([(time, node, Condition::Paused), (time + 2000, node, slow)]);
+        faults.extend([(time, node, Condition::Paused), (time + 3000, node, slow)]);
     }
     let mut simulation = Simulation::new(build_join_stages(12));
     simulation.scheduler.set_deadline(Duration::from_millis(8500));
