@@ -11,18 +11,22 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_segment::Segment;
+use rumordb_types::provenance::CommitHeader;
 use rumordb_types::{
-    CommitId, OriginId, PartitionId, SqlResult, TableId, TableSchema, Value, VersionVector,
+    CommitId, HybridTimestamp, OriginId, PartitionId, SqlResult, TableId, TableSchema, Value,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Storage;
-use crate::operation::{Key, Row};
+use crate::operation::Row;
 use crate::replica::Replica;
-use crate::row_cache::RowSource;
+use crate::row_cache::{RowRequest, RowSource};
 
 /// A few keys can have many recent operations, so this many are read for each permitted key.
 const MAX_OPERATIONS_PER_KEY: usize = 16;
+/// An alternative row costs a read of its own, so more changed keys than this get none.
+const MAX_ALTERNATIVE_COUNT: usize = 256;
 
 /// The cuts that cover `floor` and that `ceiling` covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,8 +44,26 @@ pub struct ChangedRows {
     pub range: CutRange,
     /// Each key with its row, or with `None` if it has none at the cut.
     pub rows: Vec<(Vec<Value>, Option<Vec<Value>>)>,
-    /// The cuts of `range` within these bounds have the same `rows`.
+    /// The cuts of `range` within these bounds have the same `rows`, except for `alternatives`.
     pub bounds: SequenceBounds,
+    /// At most one for each key, with its index in `rows`.
+    pub alternatives: Vec<(usize, AlternativeRow)>,
+}
+
+/// The row of a key at the cuts that differ from a given cut in whether they hold `commit`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AlternativeRow {
+    /// The commit of the key in which cuts of about the same time most probably differ.
+    pub commit: CommitId,
+    /// It is `None` if the key has no row at those cuts.
+    pub row: Option<Vec<Value>>,
+}
+
+impl AlternativeRow {
+    /// Returns whether this is the row at `other_cut`, if it is an alternative to the row at `cut`.
+    pub fn applies_to(&self, cut: &VersionVector, other_cut: &VersionVector) -> bool {
+        cut.contains_commit(self.commit) != other_cut.contains_commit(self.commit)
+    }
 }
 
 /// For each origin that has recently written a table, the sequences with which a cut holds the same
@@ -103,6 +125,35 @@ impl Replica {
         };
         count_expiries(&range.floor) < count_expiries(&range.ceiling)
     }
+
+    /// Returns `None` if the rows of the table depend on more than the operations of their keys.
+    fn find_row_source(&self, schema: &TableSchema) -> Option<RowSource> {
+        let is_cacheable = self.list_expiries(schema.id, &self.vector).is_empty()
+            && self.erasures.list_unfinished_commits(&self.vector).next().is_none();
+        is_cacheable.then(|| RowSource {
+            partition: self.partition.id,
+            schema: schema.clone(),
+            erasure_count: self.erasures.list_commits(&self.vector).count(),
+        })
+    }
+}
+
+/// Returns the oldest of the `commits` of a key that `cut` lacks, or else the newest. A cut must be able
+/// to gain or lose it without any other of them.
+fn choose_inverted_commit(
+    commits: &[(HybridTimestamp, CommitId)],
+    cut: &VersionVector,
+) -> Option<CommitId> {
+    let oldest_missing = commits.iter().filter(|(_, id)| !cut.contains_commit(*id)).min();
+    let &(_, commit) = oldest_missing.or(commits.iter().max())?;
+    let cut_sequence = cut.get_sequence(commit.origin);
+    let other_sequences = match cut.contains_commit(commit) {
+        true => commit.sequence + 1..cut_sequence + 1,
+        false => cut_sequence + 1..commit.sequence,
+    };
+    let is_affected =
+        |id: &CommitId| id.origin == commit.origin && other_sequences.contains(&id.sequence);
+    (!commits.iter().any(|(_, id)| is_affected(id))).then_some(commit)
 }
 
 impl Storage {
@@ -119,9 +170,9 @@ impl Storage {
         let replica = self.get_replica(partition)?;
         let mut range = CutRange { floor: floor.clone(), ceiling: replica.vector.clone() };
         range.floor.meet(cut);
-        let mut bounds = SequenceBounds::default();
+        let (mut bounds, mut alternatives) = (SequenceBounds::default(), Vec::new());
         let Some(table) = replica.find_readable_table(schema.id, cut)? else {
-            return Ok(Some(ChangedRows { range, rows: Vec::new(), bounds }));
+            return Ok(Some(ChangedRows { range, rows: Vec::new(), bounds, alternatives }));
         };
         if replica.has_expiry_changes(schema.id, &range) {
             return Ok(None);
@@ -138,48 +189,70 @@ impl Storage {
                 for (key, provenance) in
                     segment.read_keys(&row_indices)?.into_iter().zip_eq(provenances)
                 {
-                    keys.entry(key).or_default().push(provenance.commit.id);
-                    bounds.add_commit(provenance.commit.id, cut);
+                    let CommitHeader { timestamp, id, .. } = provenance.commit;
+                    keys.entry(key).or_default().push((timestamp, id));
                 }
             }
         }
-        let rows = match keys.len() {
-            0 => Vec::new(),
-            key_count if key_count > max_key_count => return Ok(None),
-            _ => self.read_changed_rows(&replica, schema, &keys, &range, cut)?,
+        if keys.len() > max_key_count {
+            return Ok(None);
+        } else if keys.is_empty() {
+            return Ok(Some(ChangedRows { range, rows: Vec::new(), bounds, alternatives }));
+        }
+        let mut requests = (keys.iter())
+            .map(|(key, commits)| RowRequest { key, commits, inverted_commit: None })
+            .collect_vec();
+        let source = replica.find_row_source(schema);
+        let has_alternatives = source.is_some() && keys.len() <= MAX_ALTERNATIVE_COUNT;
+        if has_alternatives {
+            requests.extend_from_within(..);
+            for request in &mut requests[keys.len()..] {
+                request.inverted_commit = choose_inverted_commit(request.commits, cut);
+            }
+        }
+        let mut rows = match source {
+            Some(source) => self.read_cached_rows(source, &requests, &range, cut)?,
+            None => self.read_rows(partition, schema, &keys.keys().cloned().collect_vec(), cut)?,
         };
-        Ok(Some(ChangedRows { range, rows: keys.into_keys().zip(rows).collect(), bounds }))
+        let last_requests = &requests[requests.len() - keys.len()..];
+        for (index, row) in rows.split_off(keys.len()).into_iter().enumerate() {
+            let commit = last_requests[index].inverted_commit;
+            alternatives.extend(commit.map(|commit| (index, AlternativeRow { commit, row })));
+        }
+        for RowRequest { commits, inverted_commit, .. } in last_requests {
+            let commits = commits.iter().filter(|(_, id)| Some(*id) != *inverted_commit);
+            commits.for_each(|&(_, id)| bounds.add_commit(id, cut));
+        }
+        let rows = keys.into_keys().zip(rows).collect();
+        Ok(Some(ChangedRows { range, rows, bounds, alternatives }))
     }
 
-    /// Returns the rows at `cut` of `keys`, each of which has its commits outside the floor of `range`.
-    fn read_changed_rows(
+    /// Answers `requests`, which have the commits outside the floor of `range`, at `cut`.
+    fn read_cached_rows(
         &self,
-        replica: &Replica,
-        schema: &TableSchema,
-        keys: &BTreeMap<Key, Vec<CommitId>>,
+        source: RowSource,
+        requests: &[RowRequest],
         range: &CutRange,
         cut: &VersionVector,
     ) -> SqlResult<Vec<Option<Row>>> {
-        let (partition, erasures) = (replica.partition.id, &replica.erasures);
-        if !replica.list_expiries(schema.id, &range.ceiling).is_empty()
-            || erasures.list_unfinished_commits(&range.ceiling).next().is_some()
-        {
-            return self.read_rows(partition, schema, &keys.keys().cloned().collect_vec(), cut);
-        }
-        let erasure_count = erasures.list_commits(&range.ceiling).count();
-        let source = RowSource { partition, schema: schema.clone(), erasure_count };
         let is_in_range =
             |other: &VersionVector| other.covers(&range.floor) && range.ceiling.covers(other);
         let time = self.clock.get_unix_microseconds();
-        let mut rows =
-            self.row_cache.lock().find_rows(&source, keys.iter(), cut, is_in_range, time);
-        let missing_keys = keys.keys().zip(&rows).filter(|(_, row)| row.is_none());
-        let missing_keys = missing_keys.map(|(key, _)| key.clone()).collect_vec();
-        if !missing_keys.is_empty() {
-            let new_rows = self.read_rows(partition, schema, &missing_keys, cut)?;
-            self.row_cache.lock().insert_rows(source, missing_keys, &new_rows, cut);
-            let missing_rows = rows.iter_mut().filter(|row| row.is_none());
-            missing_rows.zip_eq(new_rows).for_each(|(row, new_row)| *row = Some(new_row));
+        let mut rows = self.row_cache.lock().find_rows(&source, requests, cut, is_in_range, time);
+        let missing_indices = rows.iter().positions(Option::is_none);
+        for (commit, indices) in
+            missing_indices.into_group_map_by(|&index| requests[index].inverted_commit)
+        {
+            let mut cut = cut.clone();
+            if let Some(commit @ CommitId { origin, sequence }) = commit {
+                let sequence = sequence - u64::from(cut.contains_commit(commit));
+                cut.remove_origin(origin);
+                cut.advance_origin(origin, sequence);
+            }
+            let keys = indices.iter().map(|&index| requests[index].key.clone()).collect_vec();
+            let new_rows = self.read_rows(source.partition, &source.schema, &keys, &cut)?;
+            self.row_cache.lock().insert_rows(source.clone(), keys, &new_rows, &cut);
+            indices.into_iter().zip(new_rows).for_each(|(index, row)| rows[index] = Some(row));
         }
         Ok(rows.into_iter().flatten().collect())
     }

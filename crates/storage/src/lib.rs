@@ -70,7 +70,7 @@ mod write_summary;
 
 pub use blocks::{BlockBuilder, build_blocks};
 pub use cache_file::{CacheFile, CachedBytes};
-pub use changed_rows::{ChangedRows, CutRange, SequenceBounds};
+pub use changed_rows::{AlternativeRow, ChangedRows, CutRange, SequenceBounds};
 pub use conflicts::archive::ARCHIVE_SCHEMA;
 pub use conflicts::forced_purges::build_forced_purge_conflicts;
 pub use conflicts::search::erased_writes::ErasureReport;

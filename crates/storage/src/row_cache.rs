@@ -7,13 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use rumordb_types::provenance::measure_values;
-use rumordb_types::{CommitId, PartitionId, TableSchema, VersionVector};
+use rumordb_types::{CommitId, HybridTimestamp, PartitionId, TableSchema, VersionVector};
 
 use crate::operation::{Key, Row};
 
 /// The cache is emptied once it is this old or this large. Refilling it costs one uncached read.
 const RETENTION_MICROSECONDS: u64 = 10_000_000;
-const MAX_BYTE_COUNT: usize = 2 << 20;
+const MAX_BYTE_COUNT: usize = 4 << 20;
 /// The number of rows of one key, each at a cut with other operations.
 const MAX_VERSION_COUNT: usize = 4;
 const ESTIMATED_BYTES_PER_VERSION: usize = 128;
@@ -28,6 +28,26 @@ pub(crate) struct RowSource {
     pub erasure_count: usize,
 }
 
+/// Asks for the row of `key` at a cut.
+#[derive(Clone, Copy)]
+pub(crate) struct RowRequest<'a> {
+    pub key: &'a Key,
+    /// The commits of `key` outside a floor that the cut covers.
+    pub commits: &'a [(HybridTimestamp, CommitId)],
+    /// If set, the row has this commit if the cut lacks it, and otherwise lacks it.
+    pub inverted_commit: Option<CommitId>,
+}
+
+impl RowRequest<'_> {
+    /// Returns whether `other_cut` holds just those of the commits that the requested row at `cut` has.
+    pub fn matches_cut(&self, cut: &VersionVector, other_cut: &VersionVector) -> bool {
+        self.commits.iter().all(|&(_, id)| {
+            let differs = other_cut.contains_commit(id) != cut.contains_commit(id);
+            differs == (Some(id) == self.inverted_commit)
+        })
+    }
+}
+
 /// The row of a key at a cut, or `None` if it has none.
 type RowVersion = (Arc<VersionVector>, Option<Row>);
 
@@ -40,14 +60,14 @@ pub(crate) struct RowCache {
 }
 
 impl RowCache {
-    /// Returns, for each of `keys`, its row at `cut` if the cache has that.
+    /// Returns the row of each of `requests`, if the cache has it.
     ///
-    /// Each key comes with its commits outside a floor that `cut` covers. `is_in_range` must hold only for
-    /// the cuts that cover that floor, and have no other commit of those keys.
-    pub fn find_rows<'a>(
+    /// `is_in_range` must hold only for the cuts that cover the floor of the requests, and that have no
+    /// commit of their keys outside that floor but the listed ones.
+    pub fn find_rows(
         &mut self,
         source: &RowSource,
-        keys: impl Iterator<Item = (&'a Key, &'a Vec<CommitId>)>,
+        requests: &[RowRequest],
         cut: &VersionVector,
         is_in_range: impl Fn(&VersionVector) -> bool,
         unix_microseconds: u64,
@@ -56,14 +76,13 @@ impl RowCache {
             *self = Self { start_time: unix_microseconds, ..Self::default() };
         }
         let table = self.tables.get(source);
-        let find_row = |(key, commits): (_, &Vec<CommitId>)| {
-            let (_, row) = table?.get(key)?.iter().rfind(|(other_cut, _)| {
-                commits.iter().all(|&id| other_cut.contains_commit(id) == cut.contains_commit(id))
-                    && is_in_range(other_cut)
+        let find_row = |request: &RowRequest| {
+            let (_, row) = table?.get(request.key)?.iter().rfind(|(other_cut, _)| {
+                request.matches_cut(cut, other_cut) && is_in_range(other_cut)
             })?;
             Some(row.clone())
         };
-        keys.map(find_row).collect()
+        requests.iter().map(find_row).collect()
     }
 
     /// Adds the `rows` of `keys` at `cut`, unless they exceed the capacity.
@@ -119,10 +138,12 @@ mod tests {
         }
         let mut find_row = |source: &RowSource, floor, sequence, time| {
             let commits = [10, 20, 30].into_iter().filter(|&sequence| sequence > floor);
-            let commits = commits.map(|sequence| CommitId { origin, sequence }).collect();
+            let commits =
+                commits.map(|sequence| (HybridTimestamp(0), CommitId { origin, sequence }));
+            let commits = &Vec::from_iter(commits);
             let is_in_range = |cut: &VersionVector| cut.covers(&build_cut(floor));
-            let keys = [(&key, &commits)].into_iter();
-            cache.find_rows(source, keys, &build_cut(sequence), is_in_range, time).remove(0)
+            let requests = [RowRequest { key: &key, commits, inverted_commit: None }];
+            cache.find_rows(source, &requests, &build_cut(sequence), is_in_range, time).remove(0)
         };
         let rows = [9, 10, 19, 20, 29, 30].map(|sequence| find_row(&source, 5, sequence, 0));
         let expected = [None, Some(12), Some(12), Some(25), Some(25), None];

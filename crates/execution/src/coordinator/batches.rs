@@ -29,8 +29,10 @@ impl Coordinator {
         direct.iter().try_for_each(|dispatch| self.start_attempt(dispatch))?;
         let uses_relays = self.stages.iter().map(|stage| stage.uses_relays).collect_vec();
         let needs_groups = batched.iter().any(|dispatch| uses_relays[dispatch.task.stage]);
-        let mut groups =
-            if needs_groups { list_groups(&self.read_plan.layout) } else { Vec::new() };
+        let mut groups = match needs_groups {
+            true => list_groups(&self.read_plan.layout, self.executor.get_node_id()),
+            false => Vec::new(),
+        };
         groups.sort_by_cached_key(|group| Reverse(self.executor.compute_distance(group[0])));
         let group_indices: HashMap<_, _> = (groups.iter().enumerate())
             .flat_map(|(index, group)| group.iter().map(move |&node| (node, index)))

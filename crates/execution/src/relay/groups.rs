@@ -15,15 +15,22 @@ use crate::{Executor, QueryId};
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Returns groups of about the square root of the node count, each within one region. The relay of
-/// a group is its first node that has a task, so all coordinators use the same few connections.
-pub fn list_groups(layout: &Layout) -> Vec<Vec<NodeId>> {
+/// a group is its first node that has a task. The order depends on `coordinator`, which so uses the same
+/// few connections for all its queries, while the nodes of a group share the work of its relay.
+pub fn list_groups(layout: &Layout, coordinator: NodeId) -> Vec<Vec<NodeId>> {
     let max_size = layout.nodes.len().isqrt().max(2);
     let regions = layout.nodes.iter().map(|node| (&node.region, node.id)).into_group_map();
+    let find_index = |nodes: &Vec<NodeId>| nodes.iter().position(|&node| node == coordinator);
+    let coordinator_index = regions.values().find_map(find_index).unwrap_or(0);
+    let rotate_group = |nodes: &[NodeId]| {
+        let (first, last) = nodes.split_at(coordinator_index % nodes.len());
+        [last, first].concat()
+    };
     // Equal positions in all regions would make each node of a replica set a relay.
     let split_region = |(region_index, (_, mut nodes)): (usize, (_, Vec<NodeId>))| {
         let size = nodes.len().div_ceil(nodes.len().div_ceil(max_size));
         nodes.rotate_left(region_index % size);
-        nodes.chunks(size).map(<[_]>::to_vec).collect_vec()
+        nodes.chunks(size).map(rotate_group).collect_vec()
     };
     regions.into_iter().sorted().enumerate().flat_map(split_region).collect()
 }
@@ -50,7 +57,7 @@ async fn probe_peers(network: Arc<Network>, slow_nodes: Vec<NodeId>) {
         return;
     }
     let get_region = |node| layout.get_node(node).map(|node| &node.region);
-    let peers = list_groups(&layout).into_iter().flat_map(|mut group| {
+    let peers = list_groups(&layout, network.get_node_id()).into_iter().flat_map(|mut group| {
         group.sort_by_key(|node| slow_nodes.contains(node));
         let is_near = get_region(group[0]) == get_region(network.get_node_id());
         group.into_iter().take(if is_near { usize::MAX } else { 1 })
@@ -76,9 +83,18 @@ mod tests {
 
     #[test]
     fn groups_cover_all_nodes_and_stay_within_a_region() {
-        let groups = list_groups(&Layout::build_uniform(300, 3));
+        let groups = list_groups(&Layout::build_uniform(300, 3), NodeId(7));
         assert_eq!(groups.len(), 18);
         assert!(groups.iter().flatten().map(|node| node.0).sorted().eq(0..300));
         assert!(groups.iter().all(|group| group.iter().map(|node| node.0 % 3).all_equal()));
+    }
+
+    #[test]
+    fn each_node_is_the_relay_of_about_as_many_coordinators() {
+        let layout = Layout::build_uniform(300, 3);
+        let groups = layout.nodes.iter().flat_map(|node| list_groups(&layout, node.id));
+        let counts = groups.map(|group| group[0]).counts();
+        assert_eq!(counts.len(), 300);
+        assert!(counts.values().all(|count| (15..=21).contains(count)), "{counts:?}");
     }
 }

@@ -28,16 +28,21 @@ impl Distributor<'_> {
         )?;
         let Some(ordering) = LexOrdering::new(expressions) else { return Ok(input) };
         input.evaluate_once();
-        if input.is_selective
-            && input.estimate.row_count <= MAX_GATHERED_ROW_COUNT
-            && sort.fetch.is_none()
-        {
+        let sort_threads = |input: Fragment| {
+            input.map_plan(|plan| {
+                let operator =
+                    SortExec::new(ordering.clone(), plan).with_preserve_partitioning(true);
+                Ok(Arc::new(operator.with_fetch(sort.fetch)))
+            })
+        };
+        if input.is_selective && input.estimate.row_count <= MAX_GATHERED_ROW_COUNT {
+            if sort.fetch.is_some() && input.location != Location::Coordinator {
+                // The estimate can be wrong, and a scan below this sort reads only its first rows.
+                input = sort_threads(input)?;
+            }
             input = self.gather_on_coordinator(input)?;
         }
-        let mut runs = input.map_plan(|plan| {
-            let operator = SortExec::new(ordering.clone(), plan).with_preserve_partitioning(true);
-            Ok(Arc::new(operator.with_fetch(sort.fetch)))
-        })?;
+        let mut runs = sort_threads(input)?;
         loop {
             if runs.get_thread_count() > 1 {
                 let merge = SortPreservingMergeExec::new(ordering.clone(), runs.plan);

@@ -246,6 +246,45 @@ impl History {
                 keys.iter().map(|key| rows.iter().find(|row| get_key(row) == *key).cloned());
             let found_rows = node.storage.read_rows(partition.id, schema, &keys, &cut).unwrap();
             assert_eq!(found_rows, expected_rows.collect_vec());
+            check_changed_rows(&node.storage, partition.id, schema, &cut);
+        }
+    }
+}
+
+/// Compares the changed rows since floors below `cut`, and their alternatives, with lookups at the cuts
+/// that they claim to serve.
+fn check_changed_rows(
+    storage: &Storage,
+    partition: PartitionId,
+    schema: &TableSchema,
+    cut: &VersionVector,
+) {
+    let held = storage.get_vector(partition);
+    let random = &mut StdRng::seed_from_u64(cut.iter().map(|(_, sequence)| sequence).sum());
+    for _ in 0..3 {
+        let floor = choose_cut(cut, random);
+        let changes = storage.read_changes(partition, schema, &floor, cut, 10_000).unwrap();
+        let ChangedRows { range, rows, bounds, alternatives } = changes.unwrap();
+        let keys = rows.iter().map(|(key, _)| key.clone()).collect_vec();
+        let mut other_cuts = vec![cut.clone()];
+        for (origin, step) in held.iter().map(|entry| entry.0).cartesian_product([-2, -1, 1, 2]) {
+            let mut other_cut = cut.clone();
+            let sequence = other_cut.remove_origin(origin).saturating_add_signed(step);
+            other_cut.advance_origin(origin, sequence);
+            other_cuts.push(other_cut);
+        }
+        other_cuts.retain(|other_cut| {
+            range.contains_range(&CutRange::from_cut(other_cut)) && bounds.contains_cut(other_cut)
+        });
+        assert_eq!(&other_cuts[0], cut);
+        for other_cut in other_cuts {
+            let mut rows = rows.iter().map(|(_, row)| row.clone()).collect_vec();
+            for (index, alternative) in &alternatives {
+                if alternative.applies_to(cut, &other_cut) {
+                    rows[*index] = alternative.row.clone();
+                }
+            }
+            assert_eq!(rows, storage.read_rows(partition, schema, &keys, &other_cut).unwrap());
         }
     }
 }

@@ -281,6 +281,7 @@ fn read_partition(
     let (cut, mut range, mut tables) = (&request.cut.vector, None::<CutRange>, Vec::new());
     let mut read_table = |TableRequest { schema, keys }: &TableRequest| -> SqlResult<_> {
         let (mut changed_rows, mut bounds) = (Vec::new(), SequenceBounds::default());
+        let mut alternatives = Vec::new();
         if let Some(CutRange { floor, .. }) = &request.label {
             let Some(changes) =
                 storage.read_changes(*partition, schema, floor, cut, max_row_count)?
@@ -292,13 +293,15 @@ fn read_partition(
             let keys = changes.rows.iter().flat_map(|(key, _)| key).collect_vec();
             let keys = IntegerVector::from_array(&build_array(get_key_type(schema)?, keys)?)?
                 .to_integers();
+            let find_hash = |(index, row): (usize, _)| (hash_integer(keys[index]), row);
+            alternatives.extend(changes.alternatives.into_iter().map(find_hash));
             changed_rows.extend(
                 keys.iter().zip(changes.rows).map(|(&key, (_, row))| (hash_integer(key), row)),
             );
         }
         let requested_rows =
             read_keys(storage, *partition, schema, &keys[find_slice(keys, hash_range)], cut)?;
-        Ok(Some(TableRows::new(schema, changed_rows, bounds, requested_rows)))
+        Ok(Some(TableRows::new(schema, changed_rows, bounds, alternatives, requested_rows)))
     };
     for table in &request.tables {
         match read_table(table) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_execution::{CompactCut, Executor, QueryId};
 use rumordb_network::ServiceId;
-use rumordb_storage::{CutRange, SequenceBounds};
+use rumordb_storage::{AlternativeRow, CutRange, SequenceBounds};
 use rumordb_types::{
     ColumnDefinition, ColumnId, Cut, Distribution, HashRange, NodeId, OriginId, PartitionId,
     SqlResult, TableId, TableSchema, Value,
@@ -77,8 +77,10 @@ pub(super) struct TableRows {
     pub table: TableId,
     pub column_ids: Vec<ColumnId>,
     pub changed_rows: Arc<Vec<KeyedRow>>,
-    /// The cuts of the response's range that have the same `changed_rows`.
+    /// The cuts of the response's range that have the same `changed_rows`, except for `alternatives`.
     pub bounds: SequenceBounds,
+    /// The rows of some changed keys at other cuts, each with the hash of its key.
+    pub alternatives: Arc<Vec<(u64, AlternativeRow)>>,
     pub requested_rows: Vec<KeyedRow>,
 }
 
@@ -166,17 +168,38 @@ impl RowResponse {
             let changed_rows = merge_rows(|part| &part.changed_rows);
             let mut bounds = SequenceBounds::default();
             parts.iter().for_each(|part| bounds.intersect_bounds(&part.bounds));
+            let alternatives = parts.iter().flat_map(|part| part.alternatives.iter().cloned());
+            let requested_rows = merge_rows(|part| &part.requested_rows);
             Some(TableRows::new(
                 schema,
                 changed_rows,
                 bounds,
-                merge_rows(|part| &part.requested_rows),
+                alternatives.collect(),
+                requested_rows,
             ))
         };
         let tables = request.tables.iter().filter_map(merge_table).collect();
         let range = responses.into_iter().map(|response| response.range).reduce(intersect_ranges);
         let range = range.unwrap_or_else(|| CutRange::from_cut(&request.cut.vector));
         Self { cut: request.cut.clone(), range, tables, query: None }
+    }
+
+    /// Returns the changed rows at `cut`, which must be in the range. A table is omitted unless `cut` is
+    /// within its bounds. The result serves no other cut.
+    pub fn convert_to_cut(&self, cut: &Cut) -> Self {
+        let convert_table = |table: &TableRows| {
+            let mut table = table.clone();
+            for (hash, alternative) in std::mem::take(&mut table.alternatives).iter() {
+                if alternative.applies_to(&self.cut.vector, &cut.vector) {
+                    let index = table.changed_rows.binary_search_by_key(hash, |row| row.0).ok()?;
+                    Arc::make_mut(&mut table.changed_rows)[index].1.clone_from(&alternative.row);
+                }
+            }
+            Some(table)
+        };
+        let tables = self.tables.iter().filter(|table| table.bounds.contains_cut(&cut.vector));
+        let tables = tables.filter_map(convert_table).collect();
+        Self { cut: cut.clone(), range: self.range.clone(), tables, query: self.query }
     }
 
     pub fn find_table(&self, table: TableId) -> Option<&TableRows> {
@@ -186,8 +209,14 @@ impl RowResponse {
     /// Encodes the tables and keys that `request` names.
     pub fn encode_response(&self, executor: &Executor, request: &RowRequest) -> EncodedResponse {
         let select_rows = |table: &TableRequest| {
-            let TableRows { table: id, column_ids, changed_rows, bounds, requested_rows } =
-                self.find_table(table.schema.id)?;
+            let TableRows {
+                table: id,
+                column_ids,
+                changed_rows,
+                bounds,
+                alternatives,
+                requested_rows,
+            } = self.find_table(table.schema.id)?;
             let find_row = |key| requested_rows.binary_search_by_key(key, |row| row.0).ok();
             let indices = table.keys.iter().filter_map(find_row);
             Some(TableRows {
@@ -195,6 +224,7 @@ impl RowResponse {
                 column_ids: column_ids.clone(),
                 changed_rows: Arc::clone(changed_rows),
                 bounds: bounds.clone(),
+                alternatives: Arc::clone(alternatives),
                 requested_rows: indices.map(|index| requested_rows[index].clone()).collect(),
             })
         };
@@ -227,6 +257,7 @@ impl TableRows {
         schema: &TableSchema,
         changed_rows: Vec<KeyedRow>,
         bounds: SequenceBounds,
+        alternatives: Vec<(u64, AlternativeRow)>,
         requested_rows: Vec<KeyedRow>,
     ) -> Self {
         let column_ids = schema.columns.iter().map(|column| column.id).collect();
@@ -235,6 +266,7 @@ impl TableRows {
             column_ids,
             changed_rows: Arc::new(changed_rows),
             bounds,
+            alternatives: Arc::new(alternatives),
             requested_rows,
         }
     }

@@ -1,8 +1,9 @@
 //! The changed rows that a node has recently gathered, which its queries share.
 //!
 //! Nearly every query has a cut of its own, but most cuts differ only in commits of other tables than the
-//! dimension. A response names the cuts that hold the same operations of the dimension as its own, among the
-//! commits that the owners have. That is a fact about past commits, so it stays true whatever is written later.
+//! dimension. A response has the row of each changed key with and without one of its commits, and names
+//! the cuts that agree with its own on all other commits of those keys, among the commits that the owners
+//! have. That is a fact about past commits, so it stays true whatever is written later.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -48,7 +49,11 @@ impl SharedChanges {
         let Gathers { finished, running } = &mut *self.0.lock();
         running.retain(|(_, end)| !end.is_cancelled());
         let count_rows = |(_, response): &(_, RowResponse)| -> usize {
-            response.tables.iter().map(|table| table.changed_rows.len()).sum()
+            response
+                .tables
+                .iter()
+                .map(|table| table.changed_rows.len() + table.alternatives.len())
+                .sum()
         };
         let mut row_count: usize = finished.iter().map(count_rows).sum();
         while let Some(oldest) = finished.front()
@@ -69,7 +74,7 @@ impl SharedChanges {
         let (_, response) = gathers.finished.iter().rfind(|(gather, response)| {
             has_rows_at_cut(response, request, &range) && gather.has_columns(request)
         })?;
-        Some(RowResponse { cut: request.cut.clone(), ..response.clone() })
+        Some(response.convert_to_cut(&request.cut))
     }
 
     /// Returns the token of a running gather that may answer `request`, and how long to wait for it.
