@@ -46,13 +46,53 @@ Their gains are shares of the profile, and were not timed alone.
 - A fused scan yields after a millisecond, and not after each segment. Each yield woke another thread.
 - A selective stage has no second partial aggregate, and a task copies no list of functions.
 
-## What is not measured
+## Where the time went at commit a61d15bc
 
-The rate on a quiet machine is unknown, so no gain is claimed. At 500 offered queries a second on the saturated machine, where the nodes got only 7 to 9 cores, one run
-of each build had a median of 11.2 s before and 6.8 s after, and all 5,000 answers were exact. `benchmarks/measure_dashboards.py` measures the cold and the warm mix, and
-`benchmarks/compare_dashboards.py` the rates of DuckDB and ClickHouse.
+The limit: 32 cores at 1,000 queries a second leave about 25 CPU ms for each, beside 3.5 cores of writes and 2 of the driver. The 300 machines run 133,000 tasks a second
+(100 for a selective query, 300 for `category`), so half of their 600 cores allow 2.2 ms for a task with all its messages.
 
-A selective query still causes about 70 context switches on its four nodes, and takes 7 to 16 CPU ms. The aims of 0.5 ms at the coordinator and 0.2 ms on a node are missed.
+All figures below are measured on a 32-core machine with a load average of 70 to 230, of which the nodes got 4 to 6 cores. CPU times include that contention, and latencies mean nothing.
+The table has shares of the `perf` samples of 12 nodes with 6e7 sales. The selective kinds ran without writes, and `category` with them.
 
-The commit "Propagate keys into grouped subqueries, and cache the text pages of sparse reads" is an unfinished attempt, which the next commit removes. It changes the plan that
-`strategies_follow_statistics_and_settings` expects, and its system tests have not run.
+| | five selective kinds, 17 CPU ms each | `category`, 74 CPU ms without the writes |
+| --- | --: | --: |
+| the owners of `items`, reading changed rows | | 13% |
+| finding and copying rows; merging kept groups | 17% | 5% |
+| decoding and compiling in the tasks | 11% | 4% |
+| dimension blocks | 5% | 4% |
+| binding and planning | 13% | 1% |
+| admission reviews | 2.5% | 1.3% |
+| the kernel, in all threads | 21% | |
+
+## The changes after it
+
+| change | measured effect |
+| --- | --- |
+| An owner caches the rows of changed keys, by the commits that a cut holds of each. | It read every changed row again for each request, at 11% of all samples of the mix, with the priority of the threads that apply commits. Those reads are also limited to one thread more than a node has query threads. |
+| A reply has each row with and without one commit. | With 100 price changes/s, a selective query causes 16 messages instead of 27, of which 9 are its own tasks (one run each, 120 queries/s). With 36 nodes and 50 queries/s the CPU time did not change: a reply also expires once cuts pass what the owners held, and there that took about as long as the next query. |
+| A fused scan with few groups sends them without two further aggregate operators and a repartition. Sparse reads prefetch, and use cached pages for their ranges. Short queries review admission every 16 ms instead of 2. | Together, without writes: the mix takes 15.6 instead of 25 CPU ms a query, the selective kinds 13 instead of 20, and `category` 35 instead of 43 (one run each, at equal optimization; the older build had a backlog in two). They were not timed alone. |
+| A search below `ORDER BY ... LIMIT` keeps the vectors with matches, and copies no rows. | One store's latest 20 sales take 1.0 instead of 3.6 ns for each stored row, without an index. |
+| Each coordinator has its own relay in a group. | Not measured. By count, each of 18 fixed relays would make 7,500 calls a second and as many releases, on two cores. |
+
+We first planned a limit on the concurrent queries of one shape at the coordinator, so that a backlog waits without holding old cuts. The driver of the main query has only 24
+connections, so that limit would not have applied to the backlog which we had to explain.
+
+## The cold backlog
+
+We reproduced it with 9e7 sales, 12,000 rows/s and 15 main queries a second on 6 cores: a median of 14.8 s. No query ended in the first 11 s, while the first build took about 220 ns a row, 72% of it for slopes.
+For the next 17 s a query cost about 200 CPU ms, half of it at the owners. The labels were as old as the start of the build, so each request read over a thousand changed rows, and slow queries kept them old.
+The writes and those reads preempted the builds. The queries drained at 70 a second once the writes stopped.
+
+## What stands in the way
+
+The profile is flat. After these changes the largest parts of the mix are planning and binding (13%), compiling the scan in each task (5%), decoding it (4%), dimension blocks (5%), merging kept groups (4%),
+the allocator (10%) and the kernel (18%). A coordinator takes about 4 CPU ms for a query and a task about 2, where the aims are 0.5 and 0.2 ms. Reaching those needs a physical plan and a compiled program that are cached by shape,
+and take their literals at run time. Today the cost-based rewrites, the encoded fragment and the interners of a program all depend on the literals or the task.
+
+Every selective query still visits all nodes of a region, because `sales` is split by `sale_id` and indexes are local. These kinds of query still scan, with 9e7 sales:
+
+| query | CPU ms |
+| --- | --: |
+| `customer_id = 1 OR item_id = 2`, with both indexes | 2,000 |
+| a lateral count of the sales of eight items | 200 |
+| one store's year by month, whose 64,000 rows are searched and copied although a view could serve it | 120 |
