@@ -109,7 +109,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Settings, limits and shares of roles](design/workload-isolation.md)
 - [Limits of query availability that remain](design/query-availability-limits.md)
 - [Operators for ad-hoc queries](design/adhoc-operators.md)
-- [JSON in expressions, and functions in the language SQL](design/json-and-sql-functions.md)
+- [JSON, and functions in the language SQL](design/json-and-sql-functions.md)
 - [Materialized views](design/materialized-views.md)
 - [One aggregation operator, and the passes around it](design/aggregation-operator.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)

@@ -1,4 +1,4 @@
-# JSON in expressions, and functions in the language SQL
+# JSON, and functions in the language SQL
 
 Of 65 statements that a retail analyst would write, 51 gave PostgreSQL 15's rows. Five of the others needed JSON, two `CREATE FUNCTION` and
 one `MERGE`. With these, 59 do. Enums and `timestamp(3)` columns would each have gained none, so they are not built.
@@ -17,6 +17,16 @@ do, so it has a comparison key, like an interval. That key also has PostgreSQL's
 `json` was already a catalog type, and counted as a character type. As such, `max`, `LIKE` and `||` would have treated a document as text.
 
 The comparison with PostgreSQL found one wrong answer: `WITH ORDINALITY` numbered all rows of `json_array_elements_text` 1, because it expected the call to be the whole expression.
+
+### Columns
+
+`ColumnType` gained `Json` and `Jsonb`, which segments, backups and stores hold as that same text. So no storage format changed, and a column needs no conversion before an operator.
+A binary encoding would make a field access cheaper, but every operator, the loader and the stores would need both forms. It is not built or measured.
+
+The risk of a text-backed type is a path that treats it as a text. Every write passes `parse_json`, by `parse_text` or `assign_array`. The direct plans compare stored values by their
+representation, so `convert_exactly` refuses a document and they fall back to a query, and a document cannot be a key. A keyed update empties the texts that it does not use, and must not empty a document.
+
+Array columns are not built. Stored as text, each scan would parse them, and a list type needs new segment encodings.
 
 ## Functions
 

@@ -33,6 +33,7 @@ pub fn split_row(table: &Table, row: &RecordBatch) -> SqlResult<(RecordBatch, Ve
             ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => {
                 Value::Text(String::new())
             }
+            ColumnType::Json | ColumnType::Jsonb => Value::Text("null".into()),
             _ => continue,
         };
         arrays[index] = build_array(column_type, &[empty_value])?;

@@ -43,6 +43,7 @@ pub use dependencies::remove_unused_columns;
 pub use error::{convert_error, defer_data_error, wrap_error};
 pub use fallibility::can_fail;
 pub use functions::arithmetic::{build_arithmetic, match_arithmetic};
+pub use functions::json::{list_json_fields, unquote_json};
 pub use functions::numeric::{match_rounding, match_square};
 pub use functions::ordered_set::{OrderedSetCall, remove_float_cast};
 pub use functions::ranges::{

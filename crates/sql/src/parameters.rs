@@ -82,6 +82,8 @@ fn build_type_name(column_type: ColumnType) -> DataType {
         ColumnType::Text => DataType::Text,
         ColumnType::Varchar { .. } | ColumnType::Char { .. } => DataType::Varchar(None),
         ColumnType::Bytea => DataType::Bytea,
+        ColumnType::Json => DataType::JSON,
+        ColumnType::Jsonb => DataType::JSONB,
         ColumnType::Uuid => DataType::Uuid,
         ColumnType::Date => DataType::Date,
         ColumnType::Time => DataType::Time(None, TimezoneInfo::None),

@@ -19,7 +19,7 @@ pub const REGPROC_OID: u32 = 24;
 pub(crate) const REGTYPE_OID: u32 = 2206;
 /// The type of a string literal whose context implies none.
 pub(crate) const UNKNOWN_OID: u32 = 705;
-pub(crate) const JSON_OID: u32 = 114;
+const JSON_OID: u32 = 114;
 /// The OID of the type `jsonb`.
 pub const JSONB_OID: u32 = 3802;
 const FIRST_FUNCTION_OID: u32 = 10_000;
@@ -47,7 +47,7 @@ pub struct PgType {
 
 macro_rules! declare_types {
     ($($name:ident $oid:literal $array_oid:literal $size:literal $category:literal $column_type:expr;)*) => {
-        /// All types. The column types come first.
+        /// All types. A column type comes before the catalog types that it holds.
         pub const PG_TYPES: &[PgType] = &[$(PgType {
             name: stringify!($name),
             oid: $oid,
@@ -79,7 +79,7 @@ declare_types! {
     interval 1186 1187 16 'T' Interval;
     char 18 1002 1 'Z' Text;
     name 19 1003 64 'S' Text;
-    json 114 199 -1 'U' Text;
+    json 114 199 -1 'U' Json;
     oid 26 1028 4 'N' BigInt;
     regclass 2205 2210 4 'N' BigInt;
     regtype 2206 2211 4 'N' BigInt;
@@ -93,7 +93,7 @@ declare_types! {
     oidvector 30 1013 -1 'A' BigInt;
     record 2249 2287 -1 'P' BigInt;
     anyarray 2277 0 -1 'P' Text;
-    jsonb 3802 3807 -1 'U' Text;
+    jsonb 3802 3807 -1 'U' Jsonb;
 }
 
 impl PgType {
@@ -177,7 +177,7 @@ pub fn resolve_type_oid(data_type: &ast::DataType) -> SqlResult<u32> {
     let resolve_element = |data_type: &ast::DataType| {
         let found = match data_type {
             ast::DataType::Custom(name, _) => PgType::find_by_name(name),
-            ast::DataType::Regclass | ast::DataType::JSON | ast::DataType::JSONB => {
+            ast::DataType::Regclass => {
                 PgType::find_by_name(&vec![ast::Ident::new(data_type.to_string())].into())
             }
             _ => None,

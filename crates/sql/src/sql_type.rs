@@ -42,6 +42,8 @@ pub fn convert_sql_type(sql_type: &ast::DataType) -> SqlResult<ColumnType> {
             ColumnType::Char { length: length.map_or(Ok(1), convert_length)? }
         }
         Name::Bytea => ColumnType::Bytea,
+        Name::JSON => ColumnType::Json,
+        Name::JSONB => ColumnType::Jsonb,
         Name::Uuid => ColumnType::Uuid,
         Name::Date => ColumnType::Date,
         Name::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {

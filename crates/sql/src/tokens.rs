@@ -199,15 +199,23 @@ impl Rewriter<'_> {
         if matches!(self.tokens[index], Token::SingleQuotedString(_)) {
             return self.wrap_frame_offset(index);
         }
-        // In PostgreSQL, a comparison cannot end in a sign.
+        // In PostgreSQL, these operators cannot end in a sign.
         if let Token::CustomBinaryOperator(symbol) = &self.tokens[index]
-            && let Some(comparison) = [Token::GtEq, Token::LtEq, Token::Neq, Token::Gt, Token::Lt]
-                .into_iter()
-                .find(|known| symbol.strip_suffix(['+', '-']) == Some(&known.to_string()))
+            && let Some(operator) = [
+                Token::GtEq,
+                Token::LtEq,
+                Token::Neq,
+                Token::Gt,
+                Token::Lt,
+                Token::Arrow,
+                Token::LongArrow,
+            ]
+            .into_iter()
+            .find(|known| symbol.strip_suffix(['+', '-']) == Some(&known.to_string()))
         {
             return self.replace_range(
                 index..index + 1,
-                [comparison, if symbol.ends_with('-') { Token::Minus } else { Token::Plus }],
+                [operator, if symbol.ends_with('-') { Token::Minus } else { Token::Plus }],
             );
         }
         let (next, precedes_list) = (index + 1, self.tokens.get(index + 1) == Some(&Token::LParen));
@@ -430,7 +438,7 @@ impl Rewriter<'_> {
             || matches!(&self.tokens[index], Token::Word(word) if word.quote_style.is_some() && PG_TYPES.iter().any(|known| known.name == word.value))
             || has_modifier && self.has_phrase(index, "interval")
             || PG_TYPES.iter().any(|known| {
-                (known.is_catalog_type() || known.name == "bpchar")
+                (known.is_catalog_type() || known.name == "bpchar" || known.column_type.is_json())
                     && !["char", "regclass"].contains(&known.name)
                     && self.has_phrase(index, known.name)
             });

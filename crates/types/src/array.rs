@@ -64,7 +64,11 @@ pub fn build_array<'a>(
             convert_values!(Value::Boolean(value) => Some(*value))
                 .collect::<SqlResult<BooleanArray>>()?,
         ),
-        ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => Arc::new(
+        ColumnType::Text
+        | ColumnType::Varchar { .. }
+        | ColumnType::Char { .. }
+        | ColumnType::Json
+        | ColumnType::Jsonb => Arc::new(
             convert_values!(Value::Text(value) => Some(value))
                 .collect::<SqlResult<StringArray>>()?,
         ),

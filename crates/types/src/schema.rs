@@ -35,9 +35,16 @@ pub enum ColumnType {
     Timestamp,
     TimestampTz,
     Interval,
+    Json,
+    Jsonb,
 }
 
 impl ColumnType {
+    /// Returns whether this is `json` or `jsonb`. Their values are valid JSON texts.
+    pub fn is_json(self) -> bool {
+        matches!(self, Self::Json | Self::Jsonb)
+    }
+
     /// Returns the Arrow type that holds values of this type in blocks, scans and results.
     pub fn to_arrow(self) -> DataType {
         match self {
@@ -51,7 +58,9 @@ impl ColumnType {
             Self::UnconstrainedNumeric => {
                 DataType::Decimal128(MAX_NUMERIC_PRECISION, UNCONSTRAINED_NUMERIC_SCALE)
             }
-            Self::Text | Self::Varchar { .. } | Self::Char { .. } => DataType::Utf8,
+            Self::Text | Self::Varchar { .. } | Self::Char { .. } | Self::Json | Self::Jsonb => {
+                DataType::Utf8
+            }
             Self::Bytea => DataType::Binary,
             Self::Uuid => DataType::FixedSizeBinary(16),
             Self::Date => DataType::Date32,
@@ -90,6 +99,8 @@ impl fmt::Display for ColumnType {
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
+            Self::Json => "json",
+            Self::Jsonb => "jsonb",
         })
     }
 }

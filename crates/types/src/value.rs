@@ -18,7 +18,7 @@ pub enum Value {
     Float(u64),
     /// A NUMERIC multiplied by ten to the power of its column's scale.
     Decimal(i128),
-    /// A TEXT, a VARCHAR, or a CHAR without its trailing spaces.
+    /// A TEXT, a VARCHAR, a CHAR without its trailing spaces, a JSON, or a JSONB as PostgreSQL prints it.
     Text(String),
     /// A BYTEA.
     Bytes(Vec<u8>),

@@ -32,7 +32,6 @@ def test_asyncpg_infers_the_types_of_parameters(start_cluster):
     assert asyncio.run(fetch_row()) == ("[1, 2]", True, "[7]")
 
 
-@pytest.mark.xfail(strict=True, reason="the minus sign becomes a part of the operator")
 def test_negative_index_needs_no_space_after_the_operator(start_cluster):
     connection = start_cluster(node_count=1).connect()
     assert connection.execute("SELECT '[1, 2]'::jsonb->>-1").fetchone() == ("2",)

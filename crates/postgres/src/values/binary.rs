@@ -1,10 +1,11 @@
 //! PostgreSQL's binary forms of values.
 
 use bytes::BufMut;
-use rumordb_sql::{INFINITE_DATE, INFINITE_TIMESTAMP};
+use rumordb_sql::{INFINITE_DATE, INFINITE_TIMESTAMP, parse_text};
 use rumordb_statement::Argument;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
+use super::catalog_types::JSONB_VERSION;
 use super::decode_utf8;
 use super::numeric::decode_numeric;
 
@@ -35,6 +36,11 @@ pub fn decode_binary(column_type: ColumnType, bytes: &[u8]) -> SqlResult<Argumen
     let value = match column_type {
         ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => {
             return Ok(Argument::Untyped(decode_utf8(bytes)?.to_owned()));
+        }
+        ColumnType::Json => parse_text(column_type, decode_utf8(bytes)?)?,
+        ColumnType::Jsonb => {
+            let text = bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(build_format_error)?;
+            parse_text(column_type, decode_utf8(text)?)?
         }
         ColumnType::Numeric { .. } | ColumnType::UnconstrainedNumeric => {
             return decode_numeric(bytes).ok_or_else(build_format_error)?.map(Argument::Numeric);

@@ -121,7 +121,12 @@ impl CellEncoder {
         zone: TimeZone,
     ) -> SqlResult<Self> {
         let column_type = column.column_type;
-        Ok(match (format, get_type_family(column_type)) {
+        let family = if column_type.is_json() {
+            TypeFamily::Character
+        } else {
+            get_type_family(column_type)
+        };
+        Ok(match (format, family) {
             (Format::Binary, _) if let Some(element) = column.find_element_type() => {
                 let (lists, type_oid) = (array.as_list::<i32>(), element.oid);
                 let elements = Self::new(

@@ -1,12 +1,11 @@
 //! Decodes the values of a prepared statement's parameters.
 
 use bytes::Buf;
-use rumordb_sql::{JSONB_OID, PgType, TimeZone, parse_elements, parse_text_in_zone};
+use rumordb_sql::{PgType, TimeZone, parse_elements, parse_text_in_zone};
 use rumordb_statement::limits::MAX_TOKEN_COUNT;
 use rumordb_statement::{Argument, ParameterType, TypeFamily, add_location, get_type_family};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
-use super::catalog_types::JSONB_VERSION;
 use super::{Format, decode_binary, decode_utf8};
 
 /// Decodes the values of one parameter.
@@ -65,9 +64,6 @@ impl ArgumentDecoder<'_> {
             return Ok(Argument::Typed(self.0.column_type, Value::Null));
         };
         if format == Format::Binary {
-            if let (JSONB_OID, [JSONB_VERSION, text @ ..]) = (self.0.oid, bytes) {
-                return decode_binary(self.0.column_type, text);
-            }
             if let Ok(oid) = bytes.try_into()
                 && self.0.column_type == ColumnType::BigInt
                 && PgType::find_by_oid(self.0.oid).is_some_and(|(found, _)| found.is_catalog_type())

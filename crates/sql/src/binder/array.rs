@@ -27,13 +27,13 @@ use crate::{PgType, wrap_error};
 /// Returns the type of the arrays of `element_type`.
 pub(super) fn find_array_type(element_type: SqlType) -> Result<SqlType> {
     match (element_type, PgType::find_by_oid(element_type.to_oid())) {
-        (SqlType::Unknown | SqlType::Scalar(_) | SqlType::Numeric { .. }, _) => {
+        (SqlType::Unknown | SqlType::Scalar(_) | SqlType::Numeric { .. }, _)
+            if !element_type.is_json() =>
+        {
             Ok(SqlType::Array(element_type.to_column_type()))
         }
         (SqlType::Catalog(_), Some((found, false)))
-            if found.array_oid != 0
-                && !has_output_function(element_type)
-                && !element_type.is_json() =>
+            if found.array_oid != 0 && !has_output_function(element_type) =>
         {
             Ok(SqlType::Catalog(found.array_oid))
         }

@@ -32,7 +32,6 @@ enum Category {
 
 fn classify_type(sql_type: SqlType) -> (Category, u32) {
     match sql_type.to_base_type() {
-        _ if sql_type.is_json() => (Category::Other(sql_type), 0),
         SqlType::Scalar(SmallInt) => (Category::Number, 0),
         SqlType::Scalar(Integer) => (Category::Number, 1),
         SqlType::Scalar(BigInt) => (Category::Number, 2),

@@ -354,7 +354,11 @@ fn replace_comparison_keys(grouping: &mut Grouping, expressions: &mut [&mut Expr
         let comparable = build_order_key(key.clone())?;
         let key_type = match key.sql_type {
             INTERVAL => SqlType::from_arrow(&INTERVAL_LENGTH),
-            SqlType::Array(_) | SqlType::Catalog(_) => SqlType::Scalar(ColumnType::Bytea),
+            SqlType::Array(_)
+            | SqlType::Catalog(_)
+            | SqlType::Scalar(ColumnType::Json | ColumnType::Jsonb) => {
+                SqlType::Scalar(ColumnType::Bytea)
+            }
             _ => TEXT,
         };
         let typed_key = Typed::new(comparable.clone(), key_type);

@@ -1,7 +1,7 @@
 //! The casts, operators and functions of `json` and `jsonb`, in terms of [their primitives](crate::functions::json).
 
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlState};
@@ -101,7 +101,29 @@ impl Binder<'_> {
                 self.call_json_primitive("has_json_keys", arguments, BOOLEAN)?
             }
             "||" if !are_binary => self.concatenate_values(left, right)?,
-            "||" | "-" | "#-" | "@?" | "@@" if accepts(&left, JSONB) => {
+            "||" => {
+                let operands =
+                    [self.convert_value(left, JSONB)?, self.convert_value(right, JSONB)?];
+                self.call_json_primitive("concatenate_json", operands, JSONB)?
+            }
+            "-" if json_type == JSONB && accepts(&right, TEXT) => {
+                let key = self.convert_value(right, TEXT)?;
+                // The result is NULL for a NULL key, and not for a NULL in an array of keys.
+                let has_key = key.expression.clone().is_not_null();
+                let keys = format_array(self.build_array(vec![key])?)?;
+                let keys = Typed::new(when(has_key, keys.expression).end()?, TEXT);
+                self.call_json_primitive("delete_json_keys", [left, keys], JSONB)?
+            }
+            "-" if json_type == JSONB && is_array => {
+                self.call_json_primitive("delete_json_keys", [left, format_array(right)?], JSONB)?
+            }
+            "-" if json_type == JSONB && accepts(&right, INTEGER) => {
+                self.call_json_primitive("delete_json_element", [left, right], JSONB)?
+            }
+            "#-" if json_type == JSONB && is_array => {
+                self.call_json_primitive("delete_json_path", [left, format_array(right)?], JSONB)?
+            }
+            "@?" | "@@" if accepts(&left, JSONB) => {
                 return build_unsupported_error(format_args!("the operator {symbol} of jsonb"));
             }
             _ => return fail_undefined_operator(json_type, &symbol, right.sql_type),
@@ -150,6 +172,21 @@ impl Binder<'_> {
             }
             ("object_keys", [_]) => {
                 self.unquote_json(self.unnest_json("list_json_keys", get_operand()?)?)?
+            }
+            ("set", [_, path, value, may_create @ ..])
+                if json_type == JSONB && may_create.len() <= 1 =>
+            {
+                let convert = |value: &Typed, target| {
+                    Result::<_>::Ok(Typed::new(
+                        self.require_type(value.clone(), target, name)?,
+                        target,
+                    ))
+                };
+                let may_create = may_create.first().cloned().unwrap_or(Typed::from_scalar(true));
+                let path = self.convert_value(convert(path, TEXT_ARRAY)?, TEXT)?;
+                let arguments =
+                    [get_operand()?, path, convert(value, JSONB)?, convert(&may_create, BOOLEAN)?];
+                self.call_json_primitive("set_json_path", arguments, JSONB)?
             }
             ("build_array", _) => {
                 let elements = arguments.iter().map(|value| self.format_member(None, value));

@@ -196,6 +196,9 @@ impl Binder<'_> {
                     value.sql_type
                 ));
             }
+            column_type if column_type.is_json() => {
+                return super::build_unsupported_error(format_args!("TRY_CAST to {column_type}"));
+            }
             column_type if column_type.to_arrow().is_string() => {
                 return self.cast_value(value, column_type);
             }

@@ -157,7 +157,7 @@ impl<'a> Binder<'a> {
                 is_untyped: sql_type == SqlType::Unknown,
                 is_zero_based: matches!(sql_type, SqlType::ZeroBasedArray(_)),
                 storage_type: match sql_type {
-                    SqlType::PaddedText | typed::JSON | typed::JSONB => None,
+                    SqlType::PaddedText => None,
                     SqlType::RoundedNumeric => Some(QUOTIENT_COLUMN_TYPE),
                     SqlType::Numeric { scale, .. } if scale > UNCONSTRAINED_NUMERIC_SCALE => {
                         Some(QUOTIENT_COLUMN_TYPE)

@@ -7,7 +7,6 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use rumordb_types::ColumnType;
 
-use crate::pg_type::{JSON_OID, JSONB_OID};
 use crate::sql_type::{ROUNDED_NUMERIC, format_base_name, has_undeclared_scale};
 use crate::{PgType, find_column_type};
 
@@ -40,8 +39,8 @@ pub(super) const BOOLEAN: SqlType = SqlType::Scalar(ColumnType::Boolean);
 pub(super) const INTEGER: SqlType = SqlType::Scalar(ColumnType::Integer);
 pub(super) const BIGINT: SqlType = SqlType::Scalar(ColumnType::BigInt);
 pub(super) const DOUBLE_PRECISION: SqlType = SqlType::Scalar(ColumnType::DoublePrecision);
-pub(super) const JSON: SqlType = SqlType::Catalog(JSON_OID);
-pub(super) const JSONB: SqlType = SqlType::Catalog(JSONB_OID);
+pub(super) const JSON: SqlType = SqlType::Scalar(ColumnType::Json);
+pub(super) const JSONB: SqlType = SqlType::Scalar(ColumnType::Jsonb);
 pub(super) const TEXT: SqlType = SqlType::Scalar(ColumnType::Text);
 pub(super) const TIMESTAMP: SqlType = SqlType::Scalar(ColumnType::Timestamp);
 pub(super) const TIMESTAMP_TZ: SqlType = SqlType::Scalar(ColumnType::TimestampTz);

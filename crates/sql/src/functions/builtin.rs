@@ -78,6 +78,7 @@ fn list_builtins() -> impl Iterator<Item = &'static Builtin> {
         super::hashing::BUILTINS,
         interval::BUILTINS,
         super::json::BUILTINS,
+        super::json_update::BUILTINS,
         local_time::BUILTINS,
         super::letter_case::BUILTINS,
         math::BUILTINS,

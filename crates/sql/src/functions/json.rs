@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bigdecimal::BigDecimal;
 use itertools::Itertools;
-use rumordb_types::{SqlError, SqlResult, SqlState, Value};
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 use serde::de::IgnoredAny;
 
 use super::builtin::{Arguments, declare_builtins};
@@ -26,9 +26,9 @@ const MAX_EXPANDED_DIGIT_COUNT: usize = 1000;
 const WHITESPACE: [char; 4] = [' ', '\t', '\n', '\r'];
 
 declare_builtins! {
-    check_json(Text) -> Text = Rows(|row| check_syntax(row.get_text(0)).map(|()| row.get_value(0).clone()));
+    check_json(Text) -> Text = Rows(|row| parse_json(ColumnType::Json, row.get_text(0)));
     check_json_keys(Text) -> Text = Rows(check_keys);
-    normalize_json(Text) -> Text = Rows(normalize_value);
+    normalize_json(Text) -> Text = Rows(|row| parse_json(ColumnType::Jsonb, row.get_text(0)));
     classify_json(Text) -> Text = Rows(|row| Ok(Value::Text(classify_value(get_json(row, 0)).into())));
     unquote_json(Text) -> Text = Rows(unquote_value);
     require_json_scalar(Text, Text) -> Text = Rows(require_scalar);
@@ -81,12 +81,12 @@ fn classify_value(json: &str) -> &'static str {
     }
 }
 
-fn is_scalar(json: &str) -> bool {
+pub(super) fn is_scalar(json: &str) -> bool {
     !json.starts_with(['{', '['])
 }
 
 /// Iterates over the elements of an array, or the keys and values of an object in turn.
-fn split_members(json: &str) -> impl Iterator<Item = &str> {
+pub(super) fn split_members(json: &str) -> impl Iterator<Item = &str> {
     let mut rest = json.strip_prefix(['{', '[']).unwrap_or_default();
     std::iter::from_fn(move || {
         rest = rest.trim_start_matches([' ', '\t', '\n', '\r', ',', ':']);
@@ -102,12 +102,17 @@ fn split_members(json: &str) -> impl Iterator<Item = &str> {
 }
 
 fn require_members<'a>(row: &'a Arguments, expected_kind: &str) -> SqlResult<Vec<&'a str>> {
-    let (json, kind) = (get_json(row, 0), classify_value(get_json(row, 0)));
+    require_kind(get_json(row, 0), expected_kind)?;
+    Ok(split_members(get_json(row, 0)).collect())
+}
+
+pub(super) fn require_kind(json: &str, expected_kind: &str) -> SqlResult<()> {
+    let kind = classify_value(json);
     if kind != expected_kind {
-        let message = format!("the function needs a JSON {expected_kind}, and has a JSON {kind}");
+        let message = format!("expected a JSON {expected_kind}, and found a JSON {kind}");
         return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
     }
-    Ok(split_members(json).collect())
+    Ok(())
 }
 
 fn join_values<'a>(mut values: impl Iterator<Item = &'a &'a str>) -> Value {
@@ -126,17 +131,21 @@ fn decode_string(json: &str) -> SqlResult<Cow<'_, str>> {
     Ok(text.into())
 }
 
-fn encode_string(text: &str) -> String {
+pub(super) fn encode_string(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 
-fn unquote_value(row: &Arguments) -> SqlResult<Value> {
-    let json = get_json(row, 0);
+/// Returns the valid value `json` as `->>` does: a string without its quotes, and `None` for `null`.
+pub fn unquote_json(json: &str) -> SqlResult<Option<Cow<'_, str>>> {
     Ok(match classify_value(json) {
-        "null" => Value::Null,
-        "string" => Value::Text(decode_string(json)?.into()),
-        _ => Value::Text(json.into()),
+        "null" => None,
+        "string" => Some(decode_string(json)?),
+        _ => Some(json.into()),
     })
+}
+
+fn unquote_value(row: &Arguments) -> SqlResult<Value> {
+    Ok(unquote_json(get_json(row, 0))?.map_or(Value::Null, |text| Value::Text(text.into())))
 }
 
 /// `(jsonb, name of the target type)`: the text of a Boolean or a number.
@@ -149,11 +158,23 @@ fn require_scalar(row: &Arguments) -> SqlResult<Value> {
     Ok(row.get_value(0).clone())
 }
 
-fn normalize_value(row: &Arguments) -> SqlResult<Value> {
-    check_syntax(row.get_text(0))?;
-    let mut output = String::with_capacity(row.get_text(0).len());
-    write_normalized(get_json(row, 0), 0, &mut output)?;
+/// Returns `text` as a value of `column_type`, which is `json` or `jsonb`.
+pub(crate) fn parse_json(column_type: ColumnType, text: &str) -> SqlResult<Value> {
+    check_syntax(text)?;
+    if column_type == ColumnType::Json {
+        return Ok(Value::Text(text.to_owned()));
+    }
+    let mut output = String::with_capacity(text.len());
+    write_normalized(text.trim_matches(WHITESPACE), 0, &mut output)?;
     Ok(Value::Text(output))
+}
+
+/// Returns the key and the JSON text of each field of the object `text`.
+pub fn list_json_fields(text: &str) -> SqlResult<Vec<(Cow<'_, str>, &str)>> {
+    check_syntax(text)?;
+    let json = text.trim_matches(WHITESPACE);
+    require_kind(json, "object")?;
+    split_members(json).tuples().map(|(key, value)| Ok((decode_string(key)?, value))).collect()
 }
 
 fn write_normalized(json: &str, depth: usize, output: &mut String) -> SqlResult<()> {

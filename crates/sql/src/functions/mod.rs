@@ -15,6 +15,7 @@ mod hashing;
 pub(crate) mod internal;
 pub(crate) mod interval;
 pub(crate) mod json;
+mod json_update;
 mod letter_case;
 pub(crate) mod local_time;
 pub(crate) mod long_list;

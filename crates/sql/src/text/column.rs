@@ -52,7 +52,7 @@ impl TextColumn {
                     number::write_decimal(unscaled, scale, output)
                 };
             }
-            DataType::Utf8 if self.column_type == ColumnType::Text => {
+            DataType::Utf8 if !matches!(self.column_type, ColumnType::Char { .. }) => {
                 output.push_str(self.array.as_string::<i32>().value(row));
             }
             _ => {

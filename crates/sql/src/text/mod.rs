@@ -14,6 +14,7 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 use uuid::Uuid;
 
 use crate::TimeZone;
+use crate::functions::json::parse_json;
 use crate::sql_type::{format_base_name, has_undeclared_scale};
 
 /// The longest part of a value that an error message quotes.
@@ -47,6 +48,7 @@ pub fn parse_text_in_zone(column_type: ColumnType, text: &str, zone: TimeZone) -
         ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => {
             return Ok(Value::Text(fit_text(column_type, text)?.to_owned()));
         }
+        ColumnType::Json | ColumnType::Jsonb => return parse_json(column_type, text),
         ColumnType::Bytea => parse_bytea(text).map(Value::Bytes).ok_or(ParseError::Syntax),
         ColumnType::Uuid => parse_uuid(text).map(Value::Uuid).ok_or(ParseError::Syntax),
         ColumnType::Date => datetime::parse_date(trimmed).map(Value::Integer),

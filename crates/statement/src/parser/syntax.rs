@@ -219,7 +219,7 @@ pub fn build_column_reference(qualifier: &str, column: &str) -> Expr {
 /// Returns `expression` as a query computes it for a column of type `target`. Only the binder knows
 /// the scale and the padding that decide the text of a value.
 pub fn build_assigned_value(expression: Expr, target: ColumnType) -> Expr {
-    if !target.to_arrow().is_string() {
+    if !target.to_arrow().is_string() || target.is_json() {
         return expression;
     }
     build_cast(expression, ast::DataType::Text)

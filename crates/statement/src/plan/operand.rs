@@ -184,6 +184,8 @@ impl Operand {
 
     fn add_cast(self, data_type: &ast::DataType) -> Option<Self> {
         match convert_sql_type(data_type).ok()? {
+            // A cast of a document does not parse its text.
+            _ if matches!(self, Self::Cast(_, source) if source.is_json()) => None,
             // An explicit cast truncates, which an assignment does not.
             ColumnType::Varchar { max_length: Some(_) } | ColumnType::Char { .. } => None,
             target => Some(Self::Cast(Box::new(self), target)),

@@ -58,6 +58,6 @@ impl Session {
 }
 
 fn has_variable_size(column_type: ColumnType) -> bool {
-    use ColumnType::{Bytea, Char, Text, Varchar};
-    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea)
+    use ColumnType::{Bytea, Char, Json, Jsonb, Text, Varchar};
+    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea | Json | Jsonb)
 }

@@ -114,6 +114,10 @@ impl Argument {
     /// if that is not obvious, or if this one is NULL.
     pub(crate) fn convert_exactly(&self, target: ColumnType, zone: TimeZone) -> Option<Value> {
         let is_exact = match (self, get_type_family(target)) {
+            // Equal documents can have different texts.
+            _ if target.is_json() || matches!(self, Self::Typed(source, _) if source.is_json()) => {
+                false
+            }
             (Self::Untyped(text), TypeFamily::Character) => {
                 matches!(target, ColumnType::Char { .. })
                     || !text.ends_with(' ')

@@ -46,11 +46,8 @@ impl ParameterType {
 
     /// Returns the NULL of this type.
     pub fn build_null(&self) -> Argument {
-        let name = PgType::find_by_oid(self.oid).map(|found| found.0.name);
         match self.is_array {
             true => Argument::Array(self.column_type, None),
-            // As its other values do, it takes its type from its context.
-            false if matches!(name, Some("json" | "jsonb")) => Argument::Null,
             false => Argument::Typed(self.column_type, Value::Null),
         }
     }

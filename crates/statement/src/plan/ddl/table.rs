@@ -226,6 +226,7 @@ impl TableBuilder {
                 &mut self.columns[index];
             *is_nullable = false;
             if *column_type == ColumnType::Interval
+                || column_type.is_json()
                 || get_type_family(*column_type) == TypeFamily::Float
             {
                 let message = format!(
