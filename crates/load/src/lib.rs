@@ -1,4 +1,4 @@
-//! Parallel loader of Parquet and CSV files, the backup and restore that build on it, and the export.
+//! Parallel loader of Parquet, CSV and JSON Lines files, the backup and restore that build on it, and the export.
 //!
 //! A load reads its files twice. The first pass checks every value, so that a bad one leaves the
 //! table unchanged. The second pass sends consecutive chunks of rows as Arrow streams, each in one
@@ -11,6 +11,7 @@ mod copy_data;
 mod csv;
 mod duplicate_keys;
 pub mod export;
+mod json_lines;
 mod large_row;
 mod location;
 mod options;

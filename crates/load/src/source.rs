@@ -9,7 +9,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rumordb_types::{SqlError, SqlResult};
 use tokio::sync::mpsc;
 
-use crate::csv::{CsvFile, TextBlock};
+use crate::csv::{BlockReader, CsvFile, TextBlock};
+use crate::json_lines::JsonLinesFile;
 use crate::location::{FileReader, InputFile, Location};
 use crate::parquet_file::{ParquetFile, RowRange};
 use crate::partition_columns::{PartitionColumns, list_partition_directories};
@@ -40,6 +41,7 @@ pub struct Source {
 enum Format {
     Parquet(Arc<ParquetFile>),
     Csv(Arc<CsvFile>),
+    JsonLines(Arc<JsonLinesFile>),
 }
 
 /// Consecutive rows of a file.
@@ -56,6 +58,7 @@ pub struct Piece {
 enum Rows {
     Parquet(Arc<ParquetFile>, RowRange),
     Csv(Arc<CsvFile>, TextBlock),
+    JsonLines(Arc<JsonLinesFile>, TextBlock),
 }
 
 impl Source {
@@ -74,6 +77,8 @@ impl Source {
                 if options.is_backup { Vec::new() } else { list_partition_directories(location)? };
             let format = if start == PARQUET_MAGIC_NUMBER {
                 Format::Parquet(Arc::new(ParquetFile::open(&file, table, options)?))
+            } else if let Some(file) = JsonLinesFile::open(&input, table, options)? {
+                Format::JsonLines(Arc::new(file))
             } else {
                 // A CSV header can start with the same four letters.
                 let file = CsvFile::open(&input, &directories, table, options).map_err(|error| {
@@ -90,6 +95,7 @@ impl Source {
             let mapping = match &format {
                 Format::Parquet(file) => &file.mapping,
                 Format::Csv(file) => &file.mapping,
+                Format::JsonLines(file) => &file.mapping,
             };
             Ok(Self {
                 partition_columns: PartitionColumns::from_directories(
@@ -146,21 +152,45 @@ impl Source {
                 }
             }
             Format::Csv(file) => {
-                for block in file.read_blocks(&self.file, &self.options)? {
-                    self.file.check_version()?;
-                    let block = block?;
-                    let weight = CSV_BYTE_WEIGHT * block.text.len() as u64;
-                    if !consume_rows(
-                        weight,
-                        block.file_byte_count,
-                        Rows::Csv(Arc::clone(file), block),
-                    ) {
-                        break;
-                    }
-                }
+                let blocks = file.read_blocks(&self.file, &self.options)?;
+                self.consume_blocks(
+                    blocks,
+                    |block| Rows::Csv(Arc::clone(file), block),
+                    consume_rows,
+                )?
+            }
+            Format::JsonLines(file) => {
+                let mut reader = BlockReader::open(&self.file, &self.options)?;
+                let blocks = std::iter::from_fn(|| reader.read_lines().transpose());
+                self.consume_blocks(
+                    blocks,
+                    |block| Rows::JsonLines(Arc::clone(file), block),
+                    consume_rows,
+                )?
             }
         }
         self.file.check_version()
+    }
+
+    /// Passes the weight, the size in the file and the rows of each of `blocks` to `consume`, until it returns false.
+    fn consume_blocks(
+        &self,
+        blocks: impl Iterator<Item = SqlResult<TextBlock>>,
+        build_rows: impl Fn(TextBlock) -> Rows,
+        mut consume: impl FnMut(u64, u64, Rows) -> bool,
+    ) -> SqlResult<()> {
+        for block in blocks {
+            self.file.check_version()?;
+            let block = block?;
+            if !consume(
+                CSV_BYTE_WEIGHT * block.text.len() as u64,
+                block.file_byte_count,
+                build_rows(block),
+            ) {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -186,6 +216,7 @@ impl Piece {
         match &self.rows {
             Rows::Parquet(file, range) => file.validate_rows(input, range, options),
             Rows::Csv(file, block) => file.parse_block(block, options).map(drop),
+            Rows::JsonLines(file, block) => file.parse_block(block, options).map(drop),
         }
         .map_err(|error| add_location(error, &input.location))
     }
@@ -203,6 +234,7 @@ impl Piece {
                 consume(batch)
             }),
             Rows::Csv(file, block) => file.parse_block(block, options).and_then(consume),
+            Rows::JsonLines(file, block) => file.parse_block(block, options).and_then(consume),
         }
         .map_err(|error| add_location(error, &input.location))
     }

@@ -61,7 +61,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Load Parquet or CSV files into a table
+    /// Load Parquet, CSV or JSON Lines files into a table
     Load(LoadOptions),
     /// Write a table or the result of a query as Parquet files
     Export(ExportOptions),

@@ -1,4 +1,4 @@
-//! Decompressing and decoding a CSV file, and splitting it into blocks of whole records.
+//! Decompressing and decoding a text file, and splitting it into blocks of whole records.
 
 use std::io::{BufRead, BufReader, Read};
 
@@ -8,8 +8,8 @@ use flate2::bufread::MultiGzDecoder;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::records::{Dialect, Record, RecordReader};
-use crate::FormatOptions;
 use crate::location::{FileReader, InputFile};
+use crate::{FormatOptions, add_location};
 
 const BLOCK_LENGTH: usize = if cfg!(test) { 256 } else { 2 << 20 };
 const MAX_RECORD_LENGTH: usize = 32 << 20;
@@ -28,6 +28,34 @@ impl TextBlock {
     /// Returns the number of the file's line that contains `offset`.
     pub fn find_line(&self, offset: usize) -> usize {
         self.first_line + count_line_breaks(&self.text[..offset])
+    }
+
+    /// Returns the text, or fails if the file has a byte that is invalid in its `encoding`.
+    pub fn decode_text(
+        &self,
+        encoding: Option<&'static Encoding>,
+        options: &FormatOptions,
+    ) -> SqlResult<&str> {
+        let locate_error =
+            |error, offset| add_location(error, format_args!("line {}", self.find_line(offset)));
+        let text = std::str::from_utf8(&self.text).map_err(|error| {
+            locate_error(
+                build_encoding_error(&self.text[error.valid_up_to()..]),
+                error.valid_up_to(),
+            )
+        })?;
+        // The decoder of another encoding replaces the bytes that it cannot decode.
+        if let Some(encoding) = encoding.filter(|_| !options.allow_lossy)
+            && let Some(offset) = text.find(char::REPLACEMENT_CHARACTER)
+        {
+            let message = format!("invalid byte sequence for encoding \"{}\"", encoding.name());
+            return Err(locate_error(
+                SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+                    .with_hint("To store the replacement character U+FFFD, pass --allow-lossy."),
+                offset,
+            ));
+        }
+        Ok(text)
     }
 }
 
@@ -81,14 +109,23 @@ impl BlockReader {
         Ok(())
     }
 
+    /// Returns the next whole records of CSV.
     pub fn read_block(&mut self, dialect: Dialect) -> SqlResult<Option<TextBlock>> {
+        self.split_block(|text| find_last_record(text, dialect))
+    }
+
+    /// Returns the next whole lines.
+    pub fn read_lines(&mut self) -> SqlResult<Option<TextBlock>> {
+        self.split_block(|text| {
+            text.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1)
+        })
+    }
+
+    /// `find_end` returns the length of the whole records in a text.
+    fn split_block(&mut self, find_end: impl Fn(&[u8]) -> usize) -> SqlResult<Option<TextBlock>> {
         let length = loop {
             let is_at_end = !self.fill_buffer(BLOCK_LENGTH.max(self.buffer.len()))?;
-            match if is_at_end {
-                self.buffer.len()
-            } else {
-                find_last_record(&self.buffer, dialect)
-            } {
+            match if is_at_end { self.buffer.len() } else { find_end(&self.buffer) } {
                 0 if is_at_end => return Ok(None),
                 0 if self.buffer.len() > MAX_RECORD_LENGTH => {
                     return Err(self.build_long_record_error());
@@ -123,6 +160,17 @@ impl BlockReader {
         SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
             .with_hint("A quoted field may lack its closing quote.")
     }
+}
+
+/// Returns the error for text that continues with `invalid_bytes`.
+fn build_encoding_error(invalid_bytes: &[u8]) -> SqlError {
+    let message = format!(
+        "invalid byte sequence for encoding \"UTF8\": {:#04x}",
+        invalid_bytes.first().unwrap_or(&0)
+    );
+    SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message).with_hint(
+        "If the file is CSV in another encoding, name it, as in --encoding windows-1252.",
+    )
 }
 
 fn build_read_error(error: std::io::Error) -> SqlError {

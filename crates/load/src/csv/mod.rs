@@ -73,23 +73,7 @@ impl CsvFile {
     ) -> SqlResult<RecordBatch> {
         let locate_error =
             |error, offset| add_location(error, format_args!("line {}", block.find_line(offset)));
-        let text = std::str::from_utf8(&block.text).map_err(|error| {
-            locate_error(
-                build_encoding_error(&block.text[error.valid_up_to()..]),
-                error.valid_up_to(),
-            )
-        })?;
-        // The decoder of another encoding replaces the bytes that it cannot decode.
-        if let Some(encoding) = self.encoding.filter(|_| !options.allow_lossy)
-            && let Some(offset) = text.find(char::REPLACEMENT_CHARACTER)
-        {
-            let message = format!("invalid byte sequence for encoding \"{}\"", encoding.name());
-            return Err(locate_error(
-                SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
-                    .with_hint("To store the replacement character U+FFFD, pass --allow-lossy."),
-                offset,
-            ));
-        }
+        let text = block.decode_text(self.encoding, options)?;
         let mut builders: Vec<_> = self
             .mapping
             .fields
@@ -234,15 +218,4 @@ fn is_empty_row_loaded(is_storable: bool, options: &FormatOptions) -> SqlResult<
             .with_hint("Pass --empty-rows load or --empty-rows skip."));
     }
     Ok(options.empty_rows == Some(EmptyRows::Load))
-}
-
-/// Returns the error for text that continues with `invalid_bytes`.
-fn build_encoding_error(invalid_bytes: &[u8]) -> SqlError {
-    let message = format!(
-        "invalid byte sequence for encoding \"UTF8\": {:#04x}",
-        invalid_bytes.first().unwrap_or(&0)
-    );
-    SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message).with_hint(
-        "If the file is CSV in another encoding, name it, as in --encoding windows-1252.",
-    )
 }

@@ -1,0 +1,151 @@
+//! Reading JSON Lines: each line is an object, whose keys name columns.
+//!
+//! A line may omit keys, so opening a file reads all of it to find its columns. It is then split and parsed as CSV is.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use arrow::array::RecordBatch;
+use encoding_rs::Encoding;
+use itertools::Itertools;
+use rumordb_sql::{list_json_fields, unquote_json};
+use rumordb_types::{SqlError, SqlResult, SqlState};
+
+use crate::convert::ColumnBuilder;
+use crate::csv::{BlockReader, TextBlock};
+use crate::location::InputFile;
+use crate::table::{FieldMapping, Table};
+use crate::{FormatOptions, add_location};
+
+/// The keys and the JSON texts of one line.
+type Fields<'a> = Vec<(Cow<'a, str>, &'a str)>;
+
+/// Bounds the memory for a file whose keys are data.
+const MAX_KEY_COUNT: usize = 10_000;
+
+#[derive(Debug)]
+pub struct JsonLinesFile {
+    /// None for UTF-8.
+    encoding: Option<&'static Encoding>,
+    /// The keys of all lines, in ascending order. `mapping` refers to their indices.
+    keys: Vec<String>,
+    pub mapping: FieldMapping,
+}
+
+impl JsonLinesFile {
+    /// Returns `None` unless the text of `input` starts with an object, or with an array of them.
+    pub fn open(
+        input: &InputFile,
+        table: &Table,
+        options: &FormatOptions,
+    ) -> SqlResult<Option<Self>> {
+        let mut reader = BlockReader::open(input, options)?;
+        let start = reader.peek_text()?.iter().filter(|byte| !byte.is_ascii_whitespace()).take(3);
+        // A row of CSV can start with a document or with an array of PostgreSQL.
+        let may_be_json = !options.no_header && options.skip_lines == 0;
+        if !may_be_json
+            || !matches!(start.collect_vec()[..], [b'{', b'"' | b'}', ..] | [b'[', b'{', b'"'])
+        {
+            return Ok(None);
+        }
+        let (mut key_counts, mut row_count) = (BTreeMap::<String, usize>::new(), 0);
+        while let Some(block) = reader.read_lines()? {
+            visit_objects(&block, reader.encoding, options, |fields| {
+                row_count += 1;
+                for (key, _) in fields {
+                    match key_counts.get_mut(&*key) {
+                        Some(count) => *count += 1,
+                        None => _ = key_counts.insert(key.into_owned(), 1),
+                    }
+                }
+                match key_counts.len() > MAX_KEY_COUNT {
+                    true => {
+                        Err(build_format_error(format!("the file has over {MAX_KEY_COUNT} keys")))
+                    }
+                    false => Ok(()),
+                }
+            })?;
+        }
+        let keys = key_counts.keys().cloned().collect_vec();
+        let mapping = table.map_fields(&keys, &options.ignored_columns)?;
+        let mut fields = mapping.fields.iter();
+        if let Some((index, column)) = fields
+            .find(|(index, column)| column.has_default && key_counts[&keys[*index]] < row_count)
+        {
+            let message = format!(
+                "some lines lack the key \"{}\", which can mean NULL or the default of column \"{}\"",
+                keys[*index], column.name
+            );
+            return Err(build_format_error(message).with_hint(
+                "Write the key in every line, or load those lines from a separate file.",
+            ));
+        }
+        Ok(Some(Self { encoding: reader.encoding, keys, mapping }))
+    }
+
+    pub fn parse_block(
+        &self,
+        block: &TextBlock,
+        options: &FormatOptions,
+    ) -> SqlResult<RecordBatch> {
+        // A number of JSON has one notation.
+        let options = &FormatOptions { decimal_separator: None, ..options.clone() };
+        let mut builders = self
+            .mapping
+            .fields
+            .iter()
+            .map(|(_, column)| ColumnBuilder::new(column, options))
+            .collect_vec();
+        visit_objects(block, self.encoding, options, |fields| {
+            for (builder, (index, column)) in builders.iter_mut().zip(&self.mapping.fields) {
+                let position = fields.binary_search_by(|(key, _)| (**key).cmp(&self.keys[*index]));
+                let text = match position.map_or("null", |position| fields[position].1) {
+                    json if json != "null" && column.column_type.is_json() => Ok(Some(json.into())),
+                    json => unquote_json(json),
+                };
+                text.and_then(|text| builder.append_text(text.as_deref())).map_err(|error| {
+                    add_location(error, format_args!("column \"{}\"", column.name))
+                })?;
+            }
+            Ok(())
+        })?;
+        let arrays = builders.into_iter().map(ColumnBuilder::finish_array);
+        Ok(RecordBatch::try_new(self.mapping.schema.clone(), arrays.collect::<SqlResult<_>>()?)?)
+    }
+}
+
+/// Passes the fields of each line of `block` that is not blank to `visit`, in the order of their keys.
+fn visit_objects(
+    block: &TextBlock,
+    encoding: Option<&'static Encoding>,
+    options: &FormatOptions,
+    mut visit: impl FnMut(Fields) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let mut offset = 0;
+    for line in block.decode_text(encoding, options)?.split_inclusive('\n') {
+        if !line.trim_ascii().is_empty() {
+            parse_object(line).and_then(&mut visit).map_err(|error| {
+                add_location(error, format_args!("line {}", block.find_line(offset)))
+            })?;
+        }
+        offset += line.len();
+    }
+    Ok(())
+}
+
+fn parse_object(line: &str) -> SqlResult<Fields<'_>> {
+    let hint = "Each line must be one JSON object. `jq -c .` converts indented objects, and `jq -c '.[]'` an array.";
+    let mut fields =
+        list_json_fields(line.trim_ascii_end()).map_err(|error| error.with_hint(hint))?;
+    fields.sort_unstable();
+    match fields.iter().tuple_windows().find(|(first, second)| first.0 == second.0) {
+        Some(((key, _), _)) => {
+            Err(build_format_error(format!("the key \"{key:.100}\" appears twice")))
+        }
+        None => Ok(fields),
+    }
+}
+
+fn build_format_error(message: String) -> SqlError {
+    SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+}
