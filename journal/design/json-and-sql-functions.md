@@ -26,7 +26,8 @@ A binary encoding would make a field access cheaper, but every operator, the loa
 The risk of a text-backed type is a path that treats it as a text. Every write passes `parse_json`, by `parse_text` or `assign_array`. The direct plans compare stored values by their
 representation, so `convert_exactly` refuses a document and they fall back to a query, and a document cannot be a key. A keyed update empties the texts that it does not use, and must not empty a document.
 
-Array columns are not built. Stored as text, each scan would parse them, and a list type needs new segment encodings.
+An array column is stored in the same way, as the text that PostgreSQL prints in UTC. The binder replaces the column by its cast to a list, so no operator compares the texts. Offsets and values as two
+segment columns would avoid that parsing, but need a nested type in the encodings, the loader and `Value`. A `numeric[]` is refused, because a list does not keep the scale of each element.
 
 ## Functions
 

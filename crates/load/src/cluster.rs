@@ -349,7 +349,7 @@ pub fn parse_column_type(name: &str) -> SqlResult<ColumnType> {
     let sql_type = Parser::new(&PostgreSqlDialect {})
         .try_with_sql(name)
         .and_then(|mut parser| parser.parse_data_type());
-    rumordb_sql::convert_sql_type(
+    rumordb_sql::convert_declared_type(
         &sql_type.map_err(|_| SqlError::unsupported(format_args!("type {name}")))?,
     )
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use arrow::array::RecordBatch;
 use encoding_rs::Encoding;
 use itertools::Itertools;
-use rumordb_sql::{list_json_fields, unquote_json};
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_sql::{list_json_elements, list_json_fields, quote_element, unquote_json};
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use crate::convert::ColumnBuilder;
 use crate::csv::{BlockReader, TextBlock};
@@ -101,6 +101,11 @@ impl JsonLinesFile {
                 let position = fields.binary_search_by(|(key, _)| (**key).cmp(&self.keys[*index]));
                 let text = match position.map_or("null", |position| fields[position].1) {
                     json if json != "null" && column.column_type.is_json() => Ok(Some(json.into())),
+                    json if json.starts_with('[')
+                        && matches!(column.column_type, ColumnType::Array(_)) =>
+                    {
+                        format_array(json).map(|text| Some(text.into()))
+                    }
                     json => unquote_json(json),
                 };
                 text.and_then(|text| builder.append_text(text.as_deref())).map_err(|error| {
@@ -131,6 +136,13 @@ fn visit_objects(
         offset += line.len();
     }
     Ok(())
+}
+
+/// Returns the array `json` in the notation of PostgreSQL.
+fn format_array(json: &str) -> SqlResult<String> {
+    let elements = list_json_elements(json)?.into_iter().map(unquote_json);
+    let elements = elements.map_ok(|element| quote_element(element.as_deref()));
+    elements.process_results(|mut elements| format!("{{{}}}", elements.join(",")))
 }
 
 fn parse_object(line: &str) -> SqlResult<Fields<'_>> {

@@ -34,6 +34,7 @@ pub fn split_row(table: &Table, row: &RecordBatch) -> SqlResult<(RecordBatch, Ve
                 Value::Text(String::new())
             }
             ColumnType::Json | ColumnType::Jsonb => Value::Text("null".into()),
+            ColumnType::Array(_) => Value::Text("{}".into()),
             _ => continue,
         };
         arrays[index] = build_array(column_type, &[empty_value])?;

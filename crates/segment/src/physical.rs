@@ -33,7 +33,10 @@ pub fn has_integer_values(column_type: ColumnType) -> bool {
 /// Returns true if the stored byte strings have the hashes of the values.
 pub fn has_byte_values(column_type: ColumnType) -> bool {
     use ColumnType::*;
-    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea | Uuid | Json | Jsonb)
+    matches!(
+        column_type,
+        Text | Varchar { .. } | Char { .. } | Bytea | Uuid | Json | Jsonb | Array(_)
+    )
 }
 
 /// Appends the stored form of each slot of `array`, whose type is stored as integers.

@@ -54,8 +54,8 @@ pub fn assign_array_in_zone(
     let (source, target) = (array.data_type(), &column_type.to_arrow());
     if is_cast_explicit_only(source, target)
         || !is_cast_defined(source, target)
-        || column_type.is_json()
-            && (source.is_list() || find_column_type(source) != ColumnType::Text)
+        || column_type.is_structured() && find_column_type(source) != ColumnType::Text
+        || column_type.is_json() && source.is_list()
     {
         return Err(build_assignment_error(find_column_type(source), column_type));
     }
@@ -98,17 +98,17 @@ pub fn assign_array_in_zone(
                     .collect::<SqlResult<StringArray>>()?,
             ))
         }
-        ColumnType::Json | ColumnType::Jsonb => parse_values(array.as_string(), column_type, zone),
+        _ if column_type.is_structured() => parse_values(array.as_string(), column_type, zone),
         _ => Ok(normalize_nans(&array)),
     }
 }
 
 /// Fails unless PostgreSQL assigns an expression of type `source` to a column of type `target`.
-/// Unlike there, a string can be assigned to `json` and `jsonb`.
+/// Unlike there, a string can be assigned to a JSON or an array type.
 pub fn check_assignment(source: ColumnType, target: ColumnType) -> SqlResult<()> {
     let (source_type, target_type) = (&source.to_arrow(), &target.to_arrow());
     if source_type.is_string() && !target_type.is_string()
-        || target.is_json() && !source_type.is_string()
+        || target.is_structured() && !source_type.is_string()
         || is_cast_explicit_only(source_type, target_type)
         || !is_cast_defined(source_type, target_type)
     {

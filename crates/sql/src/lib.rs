@@ -43,7 +43,7 @@ pub use dependencies::remove_unused_columns;
 pub use error::{convert_error, defer_data_error, wrap_error};
 pub use fallibility::can_fail;
 pub use functions::arithmetic::{build_arithmetic, match_arithmetic};
-pub use functions::json::{list_json_fields, unquote_json};
+pub use functions::json::{list_json_elements, list_json_fields, unquote_json};
 pub use functions::numeric::{match_rounding, match_square};
 pub use functions::ordered_set::{OrderedSetCall, remove_float_cast};
 pub use functions::ranges::{
@@ -77,7 +77,8 @@ pub use shared_plans::{
     count_work_table_scans, find_root_aggregate, is_nondeterministic, stabilize_shared_plans,
 };
 pub use signed_zero::may_distinguish_zeros;
-pub use sql_type::{convert_sql_type, find_column_type};
+pub use sql_type::{convert_declared_type, convert_sql_type, find_column_type};
+pub use text::array::build_array_value;
 pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;
 pub use text::copy_escapes::{TEXT_ESCAPES, read_escape};

@@ -82,6 +82,10 @@ fn build_type_name(column_type: ColumnType) -> DataType {
         ColumnType::Text => DataType::Text,
         ColumnType::Varchar { .. } | ColumnType::Char { .. } => DataType::Varchar(None),
         ColumnType::Bytea => DataType::Bytea,
+        ColumnType::Array(element) => {
+            let element = build_type_name(element.to_column_type());
+            DataType::Array(ArrayElemTypeDef::SquareBracket(element.into(), None))
+        }
         ColumnType::Json => DataType::JSON,
         ColumnType::Jsonb => DataType::JSONB,
         ColumnType::Uuid => DataType::Uuid,

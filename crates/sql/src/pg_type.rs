@@ -97,10 +97,19 @@ declare_types! {
 }
 
 impl PgType {
-    /// Returns the type of a column of `column_type`.
+    /// Returns the OID of the type of a column of `column_type`.
+    pub fn get_column_oid(column_type: ColumnType) -> u32 {
+        let found = Self::from_column_type(column_type);
+        if let Array(_) = column_type { found.array_oid } else { found.oid }
+    }
+
+    /// Returns the type of a column of `column_type`, or of its elements.
     pub fn from_column_type(column_type: ColumnType) -> &'static Self {
-        let base =
-            if let Numeric { .. } = column_type { UnconstrainedNumeric } else { column_type };
+        let base = match column_type {
+            Numeric { .. } => UnconstrainedNumeric,
+            Array(element) => element.to_column_type(),
+            other => other,
+        };
         let is_match = |known: &&Self| {
             std::mem::discriminant(&known.column_type) == std::mem::discriminant(&base)
         };

@@ -103,7 +103,8 @@ pub struct PlannedQuery {
 pub struct ResultColumn {
     /// The name that PostgreSQL gives it. Names can repeat.
     pub name: String,
-    /// The type that holds the values, or the elements of an array.
+    /// The type that holds the values, or the elements of a list. With [`ColumnType::Array`], the
+    /// values are the stored texts.
     pub column_type: ColumnType,
     /// The OID of the SQL type.
     pub type_oid: u32,
@@ -121,7 +122,7 @@ impl ResultColumn {
         Self {
             name: name.into(),
             column_type,
-            type_oid: PgType::from_column_type(column_type).oid,
+            type_oid: PgType::get_column_oid(column_type),
             storage_type: Some(column_type),
             is_untyped: false,
             is_zero_based: false,

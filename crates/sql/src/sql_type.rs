@@ -21,7 +21,17 @@ pub(crate) fn has_undeclared_scale(column_type: ColumnType) -> bool {
     matches!(column_type, ColumnType::UnconstrainedNumeric | QUOTIENT_COLUMN_TYPE)
 }
 
-/// Returns the column type that `sql_type` names.
+/// Returns the type of a column that is declared as `sql_type`.
+pub fn convert_declared_type(sql_type: &ast::DataType) -> SqlResult<ColumnType> {
+    use ast::ArrayElemTypeDef::SquareBracket;
+    let ast::DataType::Array(SquareBracket(element, _)) = sql_type else {
+        return convert_sql_type(sql_type);
+    };
+    let array_type = convert_sql_type(element).ok().and_then(ColumnType::find_array_type);
+    array_type.ok_or_else(|| SqlError::unsupported(format_args!("a column of type {sql_type}")))
+}
+
+/// Returns the column type that `sql_type` names, which must be no array type.
 pub fn convert_sql_type(sql_type: &ast::DataType) -> SqlResult<ColumnType> {
     use ast::DataType as Name;
     Ok(match sql_type {

@@ -70,6 +70,12 @@ pub fn find_unsupported_syntax(parser: &Parser) -> Option<SqlError> {
             "a CROSS or NATURAL join without parentheses inside another join",
         ));
     }
+    if parser.peek_token_ref().token == Token::LBracket
+        && matches!(parser.get_current_token().token, Token::Word(_))
+        && (0..parser.index()).any(|index| is_word(&parser.token_at(index).token, "update"))
+    {
+        return Some(SqlError::unsupported("an assignment to an element of an array"));
+    }
     if is_at_cycle_clause(parser) {
         return Some(SqlError::unsupported("the CYCLE clause of a recursive query"));
     }

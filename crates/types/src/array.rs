@@ -68,7 +68,8 @@ pub fn build_array<'a>(
         | ColumnType::Varchar { .. }
         | ColumnType::Char { .. }
         | ColumnType::Json
-        | ColumnType::Jsonb => Arc::new(
+        | ColumnType::Jsonb
+        | ColumnType::Array(_) => Arc::new(
             convert_values!(Value::Text(value) => Some(value))
                 .collect::<SqlResult<StringArray>>()?,
         ),

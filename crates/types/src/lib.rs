@@ -39,7 +39,7 @@ pub use layout::{HashRange, Layout, NodeDescriptor, Partition};
 pub use metadata::{Metadata, MetadataField, MetadataTag};
 pub use panic::AbortOnPanic;
 pub use reclaimable_cache::ReclaimableCache;
-pub use schema::{ColumnDefinition, ColumnType, Distribution, TableSchema};
+pub use schema::{ColumnDefinition, ColumnType, Distribution, ElementType, TableSchema};
 pub use seals::Seals;
 pub use stamp::{ExclusiveTable, Stamp, StoreBoot};
 pub use value::Value;

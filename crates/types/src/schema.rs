@@ -37,12 +37,68 @@ pub enum ColumnType {
     Interval,
     Json,
     Jsonb,
+    Array(ElementType),
+}
+
+/// The type of the elements of an array column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants are the column types of the same names")]
+pub enum ElementType {
+    Boolean,
+    SmallInt,
+    Integer,
+    BigInt,
+    Real,
+    DoublePrecision,
+    Text,
+    Varchar,
+    Bytea,
+    Uuid,
+    Date,
+    Time,
+    Timestamp,
+    TimestampTz,
+}
+
+impl ElementType {
+    const COLUMN_TYPES: [(Self, ColumnType); 14] = [
+        (Self::Boolean, ColumnType::Boolean),
+        (Self::SmallInt, ColumnType::SmallInt),
+        (Self::Integer, ColumnType::Integer),
+        (Self::BigInt, ColumnType::BigInt),
+        (Self::Real, ColumnType::Real),
+        (Self::DoublePrecision, ColumnType::DoublePrecision),
+        (Self::Text, ColumnType::Text),
+        (Self::Varchar, ColumnType::Varchar { max_length: None }),
+        (Self::Bytea, ColumnType::Bytea),
+        (Self::Uuid, ColumnType::Uuid),
+        (Self::Date, ColumnType::Date),
+        (Self::Time, ColumnType::Time),
+        (Self::Timestamp, ColumnType::Timestamp),
+        (Self::TimestampTz, ColumnType::TimestampTz),
+    ];
+
+    /// Returns the type of one element.
+    pub fn to_column_type(self) -> ColumnType {
+        Self::COLUMN_TYPES[self as usize].1
+    }
 }
 
 impl ColumnType {
     /// Returns whether this is `json` or `jsonb`. Their values are valid JSON texts.
     pub fn is_json(self) -> bool {
         matches!(self, Self::Json | Self::Jsonb)
+    }
+
+    /// Returns whether this is a JSON or an array type. Its values are stored as texts, but are no strings.
+    pub fn is_structured(self) -> bool {
+        self.is_json() || matches!(self, Self::Array(_))
+    }
+
+    /// Returns the type of a column that holds arrays of this type, if there is one.
+    pub fn find_array_type(self) -> Option<Self> {
+        let mut types = ElementType::COLUMN_TYPES.into_iter();
+        types.find(|known| known.1 == self).map(|(element, _)| Self::Array(element))
     }
 
     /// Returns the Arrow type that holds values of this type in blocks, scans and results.
@@ -58,9 +114,12 @@ impl ColumnType {
             Self::UnconstrainedNumeric => {
                 DataType::Decimal128(MAX_NUMERIC_PRECISION, UNCONSTRAINED_NUMERIC_SCALE)
             }
-            Self::Text | Self::Varchar { .. } | Self::Char { .. } | Self::Json | Self::Jsonb => {
-                DataType::Utf8
-            }
+            Self::Text
+            | Self::Varchar { .. }
+            | Self::Char { .. }
+            | Self::Json
+            | Self::Jsonb
+            | Self::Array(_) => DataType::Utf8,
             Self::Bytea => DataType::Binary,
             Self::Uuid => DataType::FixedSizeBinary(16),
             Self::Date => DataType::Date32,
@@ -83,6 +142,7 @@ impl fmt::Display for ColumnType {
                 return write!(formatter, "character varying({length})");
             }
             Self::Char { length } => return write!(formatter, "character({length})"),
+            Self::Array(element) => return write!(formatter, "{}[]", element.to_column_type()),
             Self::Boolean => "boolean",
             Self::SmallInt => "smallint",
             Self::Integer => "integer",

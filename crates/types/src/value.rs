@@ -18,7 +18,7 @@ pub enum Value {
     Float(u64),
     /// A NUMERIC multiplied by ten to the power of its column's scale.
     Decimal(i128),
-    /// A TEXT, a VARCHAR, a CHAR without its trailing spaces, a JSON, or a JSONB as PostgreSQL prints it.
+    /// A TEXT, a VARCHAR, a CHAR without its trailing spaces, a JSON, or a JSONB or an array as PostgreSQL prints it in UTC.
     Text(String),
     /// A BYTEA.
     Bytes(Vec<u8>),

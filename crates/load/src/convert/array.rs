@@ -6,16 +6,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
 use bigdecimal::BigDecimal;
 use rumordb_sql::{
     TimeZone, assign_array_in_zone, cast_array, find_column_type, find_invalid_value, format_value,
 };
 use rumordb_types::array::read_value;
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
+use rumordb_types::{ColumnType, ElementType, SqlError, SqlResult, SqlState};
 
 use super::temporal::{find_infinite_rows, parse_time_zone, set_time_zone, standardize_year};
 use super::{ColumnBuilder, build_loss_error, build_null_error, is_unlimited_text};
@@ -31,7 +31,11 @@ pub fn check_convertible(source: &DataType, column: &TableColumn) -> SqlResult<(
     let target = column.column_type.to_arrow();
     let is_convertible = match (source, find_column_type(source), column.column_type) {
         (DataType::Dictionary(_, values), ..) => return check_convertible(values, column),
+        (DataType::List(field) | DataType::LargeList(field), _, Array(element)) => {
+            return check_convertible(field.data_type(), &describe_elements(column, element));
+        }
         _ if source.is_nested() => false,
+        (.., Array(_)) => source.is_null() || source.is_string(),
         (DataType::FixedSizeBinary(_), _, Bytea) => true,
         (_, Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz) => true,
         (_, source_type, target_type) => {
@@ -86,6 +90,13 @@ pub fn convert_array(
         let array = cast(array, values).map_err(|error| (0, error.into()))?;
         return convert_array(&array, column, options);
     }
+    if let (DataType::List(field) | DataType::LargeList(field), ColumnType::Array(element)) =
+        (array.data_type(), column.column_type)
+    {
+        let lists =
+            cast(array, &DataType::List(field.clone())).map_err(|error| (0, error.into()))?;
+        return convert_lists(lists.as_list(), &describe_elements(column, element), options);
+    }
     let is_local_time = column.column_type == ColumnType::TimestampTz
         && !matches!(array.data_type(), DataType::Timestamp(_, Some(_)));
     let zone = if is_local_time { options.get_time_zone() } else { TimeZone::UTC };
@@ -99,6 +110,26 @@ pub fn convert_array(
             convert_through_text(&array, &infinite_rows, column, &options)
         }
     }
+}
+
+fn describe_elements(column: &TableColumn, element: ElementType) -> TableColumn {
+    TableColumn { column_type: element.to_column_type(), is_nullable: true, ..column.clone() }
+}
+
+/// Returns the texts of `lists`, with their elements converted to the type of `elements`.
+fn convert_lists(
+    lists: &ListArray,
+    elements: &TableColumn,
+    options: &FormatOptions,
+) -> Result<ArrayRef, RowError> {
+    let (_, offsets, values, nulls) = lists.clone().into_parts();
+    let find_row =
+        |index| offsets.partition_point(|&offset| offset as usize <= index).saturating_sub(1);
+    let values = convert_array(&values, elements, options)
+        .map_err(|(index, error)| (find_row(index), error))?;
+    let field = Field::new_list_field(values.data_type().clone(), true);
+    let lists: ArrayRef = Arc::new(ListArray::new(field.into(), offsets, values, nulls));
+    cast_array(&lists, &DataType::Utf8).map_err(|error| (0, error))
 }
 
 /// Decodes binary text, and applies or removes the time zone of timestamps.

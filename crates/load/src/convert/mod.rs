@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringBuilder};
 use bigdecimal::BigDecimal;
-use rumordb_sql::{format_value, is_interval_exact, parse_text, parse_text_in_zone};
+use rumordb_sql::{
+    build_array_value, format_value, is_interval_exact, parse_elements, parse_text,
+    parse_text_in_zone,
+};
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
@@ -102,6 +105,14 @@ fn build_null_error() -> SqlError {
 
 /// Parses `text` as `COPY` does, after rewriting the notations that `options` select.
 fn parse_value(column_type: ColumnType, text: &str, options: &FormatOptions) -> SqlResult<Value> {
+    if let ColumnType::Array(element) = column_type {
+        let parse_element = |text: String| parse_value(element.to_column_type(), &text, options);
+        let elements = parse_elements(text)?.into_iter();
+        return build_array_value(
+            element,
+            elements.map(|text| text.map_or(Ok(Value::Null), parse_element)),
+        );
+    }
     let standard: Cow<str> = notation::standardize_text(column_type, text, options)?;
     let value = parse_text_in_zone(column_type, &standard, options.get_time_zone())
         .map_err(|error| notation::add_hint(error, column_type, text, options))?;

@@ -163,7 +163,7 @@ impl BlockReader {
 }
 
 /// Returns the error for text that continues with `invalid_bytes`.
-fn build_encoding_error(invalid_bytes: &[u8]) -> SqlError {
+pub(super) fn build_encoding_error(invalid_bytes: &[u8]) -> SqlError {
     let message = format!(
         "invalid byte sequence for encoding \"UTF8\": {:#04x}",
         invalid_bytes.first().unwrap_or(&0)

@@ -5,6 +5,8 @@ use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use rumordb_sql::read_escape;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::blocks::build_encoding_error;
+
 use crate::{Escape, FormatOptions, TextDialect};
 
 /// NULL in the text format of `COPY`.
@@ -278,12 +280,12 @@ impl Record {
         }
         let values = &self.values[..self.field_ends.last().map_or(0, |field| field.0)];
         let values = std::str::from_utf8(values)
-            .map_err(|error| super::build_encoding_error(&values[error.valid_up_to()..]))?;
+            .map_err(|error| build_encoding_error(&values[error.valid_up_to()..]))?;
         // An escape sequence can be a part of a character whose other bytes are in the next field.
         if let Some(&(end, _)) =
             self.field_ends.iter().find(|field| !values.is_char_boundary(field.0))
         {
-            return Err(super::build_encoding_error(&values.as_bytes()[end..]));
+            return Err(build_encoding_error(&values.as_bytes()[end..]));
         }
         Ok(Fields { values, field_ends: &self.field_ends })
     }

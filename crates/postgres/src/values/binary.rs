@@ -2,12 +2,13 @@
 
 use bytes::BufMut;
 use rumordb_sql::{INFINITE_DATE, INFINITE_TIMESTAMP, parse_text};
-use rumordb_statement::Argument;
+use rumordb_statement::{Argument, ParameterType};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::catalog_types::JSONB_VERSION;
 use super::decode_utf8;
 use super::numeric::decode_numeric;
+use super::parameter::ArgumentDecoder;
 
 /// The days from 1970, the epoch of stored values, to 2000, the epoch of the protocol.
 const EPOCH_DAYS: i64 = 10_957;
@@ -36,6 +37,10 @@ pub fn decode_binary(column_type: ColumnType, bytes: &[u8]) -> SqlResult<Argumen
     let value = match column_type {
         ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => {
             return Ok(Argument::Untyped(decode_utf8(bytes)?.to_owned()));
+        }
+        ColumnType::Array(_) => {
+            return ArgumentDecoder(&ParameterType::from_column_type(column_type))
+                .decode_binary_array(bytes);
         }
         ColumnType::Json => parse_text(column_type, decode_utf8(bytes)?)?,
         ColumnType::Jsonb => {

@@ -121,6 +121,12 @@ impl CellEncoder {
         zone: TimeZone,
     ) -> SqlResult<Self> {
         let column_type = column.column_type;
+        if let ColumnType::Array(element) = column_type {
+            let column = ResultColumn { column_type: element.to_column_type(), ..column.clone() };
+            let list_type =
+                arrow::datatypes::DataType::new_list(column.column_type.to_arrow(), true);
+            return Self::new(&rumordb_sql::cast_array(array, &list_type)?, &column, format, zone);
+        }
         let family = if column_type.is_json() {
             TypeFamily::Character
         } else {

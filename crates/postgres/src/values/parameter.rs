@@ -97,7 +97,7 @@ impl ArgumentDecoder<'_> {
         Ok(Argument::Array(self.0.column_type, Some(elements)))
     }
 
-    fn decode_binary_array(&self, mut bytes: &[u8]) -> SqlResult<Argument> {
+    pub(super) fn decode_binary_array(&self, mut bytes: &[u8]) -> SqlResult<Argument> {
         let build_error = || {
             let message = "incorrect binary data format for a one-dimensional array";
             SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)

@@ -312,10 +312,21 @@ impl Binder<'_> {
                 |column| SqlType::Scalar(column.column_type),
             );
             let column = Expr::Column(Column::from((qualifier, field)));
-            let expression = if sql_type.to_arrow() == *field.data_type() {
-                column
-            } else {
-                datafusion::logical_expr::cast(column, sql_type.to_arrow())
+            let value = match sql_type {
+                // The column holds the texts of its arrays.
+                SqlType::Scalar(rumordb_types::ColumnType::Array(element)) => {
+                    let array_type = SqlType::Array(element.to_column_type());
+                    self.convert_in_zone(
+                        Typed::new(column, super::typed::TEXT),
+                        array_type,
+                        crate::TimeZone::UTC,
+                    )?
+                }
+                _ if sql_type.to_arrow() == *field.data_type() => Typed::new(column, sql_type),
+                _ => Typed::new(
+                    datafusion::logical_expr::cast(column, sql_type.to_arrow()),
+                    sql_type,
+                ),
             };
             let visibility = if definition.is_some_and(|column| column.is_hidden)
                 || !catalog_columns.is_empty() && field.name() == crate::TABLE_OID_COLUMN
@@ -324,13 +335,13 @@ impl Binder<'_> {
             } else {
                 Visibility::Visible
             };
-            ScopeColumn {
+            Ok(ScopeColumn {
                 qualifier: Some(reference.table().into()),
                 visibility,
-                ..ScopeColumn::new(field.name().clone(), Typed::new(expression, sql_type))
-            }
+                ..ScopeColumn::new(field.name().clone(), value)
+            })
         });
-        let mut columns = columns.collect_vec();
+        let mut columns = columns.collect::<Result<Vec<_>>>()?;
         if let Some(view_columns) = self.resolver.find_view_columns(&reference) {
             let convert_column = |(name, index): &(String, Option<usize>)| match *index {
                 Some(index) => ScopeColumn { name: name.clone(), ..columns[index].clone() },

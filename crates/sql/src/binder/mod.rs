@@ -163,6 +163,7 @@ impl<'a> Binder<'a> {
                         Some(QUOTIENT_COLUMN_TYPE)
                     }
                     SqlType::Numeric { .. } => Some(ColumnType::UnconstrainedNumeric),
+                    SqlType::Array(element_type) => element_type.find_array_type(),
                     _ if sql_type.find_element_type().is_some() => None,
                     _ => Some(sql_type.to_column_type()),
                 },

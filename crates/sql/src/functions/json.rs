@@ -169,6 +169,11 @@ pub(crate) fn parse_json(column_type: ColumnType, text: &str) -> SqlResult<Value
     Ok(Value::Text(output))
 }
 
+/// Returns the JSON text of each element of the valid array `json`.
+pub fn list_json_elements(json: &str) -> SqlResult<Vec<&str>> {
+    require_kind(json, "array").map(|()| split_members(json).collect())
+}
+
 /// Returns the key and the JSON text of each field of the object `text`.
 pub fn list_json_fields(text: &str) -> SqlResult<Vec<(Cow<'_, str>, &str)>> {
     check_syntax(text)?;

@@ -2,10 +2,10 @@
 
 use arrow::array::{ListArray, ListBuilder, StringArray, StringBuilder};
 use itertools::Itertools;
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
+use rumordb_types::{ColumnType, ElementType, SqlError, SqlResult, SqlState, Value};
 
-use crate::TimeZone;
 use crate::cast::format_array;
+use crate::{TimeZone, format_value};
 
 /// Returns the elements of `{a,"b c",NULL}`.
 pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
@@ -62,6 +62,19 @@ pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
         elements.push((was_quoted || !element.eq_ignore_ascii_case("NULL")).then_some(element));
     }
     Ok(elements)
+}
+
+/// Returns the stored form of the array of `values`, which have the type `element`.
+pub fn build_array_value(
+    element: ElementType,
+    values: impl Iterator<Item = SqlResult<Value>>,
+) -> SqlResult<Value> {
+    let format_element = |value: Value| {
+        let text = (value != Value::Null).then(|| format_value(element.to_column_type(), &value));
+        quote_element(text.as_deref())
+    };
+    let elements = values.map_ok(format_element).process_results(|mut texts| texts.join(","))?;
+    Ok(Value::Text(format!("{{{elements}}}")))
 }
 
 /// Parses each of `texts` as an array of text.

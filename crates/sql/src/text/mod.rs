@@ -49,6 +49,14 @@ pub fn parse_text_in_zone(column_type: ColumnType, text: &str, zone: TimeZone) -
             return Ok(Value::Text(fit_text(column_type, text)?.to_owned()));
         }
         ColumnType::Json | ColumnType::Jsonb => return parse_json(column_type, text),
+        ColumnType::Array(element) => {
+            let parse_element =
+                |text: &String| parse_text_in_zone(element.to_column_type(), text, zone);
+            let elements = array::parse_elements(text)?;
+            let values =
+                elements.iter().map(|text| text.as_ref().map_or(Ok(Value::Null), parse_element));
+            return array::build_array_value(element, values);
+        }
         ColumnType::Bytea => parse_bytea(text).map(Value::Bytes).ok_or(ParseError::Syntax),
         ColumnType::Uuid => parse_uuid(text).map(Value::Uuid).ok_or(ParseError::Syntax),
         ColumnType::Date => datetime::parse_date(trimmed).map(Value::Integer),

@@ -222,6 +222,12 @@ pub fn build_assigned_value(expression: Expr, target: ColumnType) -> Expr {
     if !target.to_arrow().is_string() || target.is_json() {
         return expression;
     }
+    let expression = match target {
+        ColumnType::Array(element) => {
+            rumordb_sql::build_array_cast(expression, element.to_column_type())
+        }
+        _ => expression,
+    };
     build_cast(expression, ast::DataType::Text)
 }
 

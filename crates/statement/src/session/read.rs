@@ -239,8 +239,8 @@ impl Session {
         let is_unused = |column: &usize| {
             used_columns.is_some_and(|used| !used.contains(column))
                 && !schema.primary_key.contains(column)
-                // An empty text is no valid document.
-                && !schema.columns[*column].column_type.is_json()
+                // An empty text is no valid document or array.
+                && !schema.columns[*column].column_type.is_structured()
         };
         let unused_columns: Vec<_> = (0..schema.columns.len()).filter(is_unused).collect();
         let shrink_row = |_: &Row, row: &mut Row| clear_values(row, &unused_columns);

@@ -58,6 +58,7 @@ impl Session {
 }
 
 fn has_variable_size(column_type: ColumnType) -> bool {
-    use ColumnType::{Bytea, Char, Json, Jsonb, Text, Varchar};
-    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea | Json | Jsonb)
+    use ColumnType::{Bytea, Char, Text, Varchar};
+    matches!(column_type, Text | Varchar { .. } | Char { .. } | Bytea)
+        || column_type.is_structured()
 }

@@ -212,7 +212,10 @@ fn check_view_columns(
         let are_numeric = [old, new]
             .iter()
             .all(|column| get_type_family(column.column_type) == TypeFamily::Numeric);
-        old.name != new.name || (old.column_type != new.column_type && !are_numeric)
+        // Earlier releases have recorded a column of arrays as a text.
+        let was_array =
+            matches!((old.column_type, new.column_type), (ColumnType::Text, ColumnType::Array(_)));
+        old.name != new.name || (old.column_type != new.column_type && !are_numeric && !was_array)
     };
     let message = match old_columns.iter().zip(new_columns).find(is_changed) {
         _ if new_columns.len() < old_columns.len() => "cannot drop columns from view".to_owned(),

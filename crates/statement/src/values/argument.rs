@@ -3,8 +3,8 @@
 use arrow::array::ArrayRef;
 use arrow::util::display::array_value_to_string;
 use rumordb_sql::{
-    TimeZone, assign_array_in_zone, cast_array, find_column_type, format_value, normalize_numeric,
-    parse_text, parse_text_in_zone,
+    TimeZone, assign_array_in_zone, build_array_value, cast_array, find_column_type, format_value,
+    normalize_numeric, parse_text, parse_text_in_zone,
 };
 use rumordb_types::array::{build_array, read_value};
 use rumordb_types::schema::{MAX_NUMERIC_PRECISION, UNCONSTRAINED_NUMERIC_SCALE};
@@ -106,7 +106,15 @@ impl Argument {
                     read_value(&assign_array_in_zone(&array, target, zone)?, 0)
                 }
             },
-            Self::Array(..) => Err(build_mismatch_error("array", target)),
+            Self::Array(_, elements) => match (elements, target) {
+                (None, ColumnType::Array(_)) => Ok(Value::Null),
+                (Some(elements), ColumnType::Array(element)) => {
+                    let assign_element =
+                        |value: &Self| value.assign_to_type(element.to_column_type(), zone);
+                    build_array_value(element, elements.iter().map(assign_element))
+                }
+                _ => Err(build_mismatch_error("array", target)),
+            },
         }
     }
 
@@ -114,8 +122,10 @@ impl Argument {
     /// if that is not obvious, or if this one is NULL.
     pub(crate) fn convert_exactly(&self, target: ColumnType, zone: TimeZone) -> Option<Value> {
         let is_exact = match (self, get_type_family(target)) {
-            // Equal documents can have different texts.
-            _ if target.is_json() || matches!(self, Self::Typed(source, _) if source.is_json()) => {
+            // Equal documents or arrays can have different texts.
+            _ if target.is_structured()
+                || matches!(self, Self::Typed(source, _) if source.is_structured()) =>
+            {
                 false
             }
             (Self::Untyped(text), TypeFamily::Character) => {

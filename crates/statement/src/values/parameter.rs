@@ -25,9 +25,13 @@ pub struct ParameterType {
 
 impl ParameterType {
     /// Returns the type of a value of `column_type`.
-    pub(crate) fn from_column_type(column_type: ColumnType) -> Self {
-        let oid = PgType::from_column_type(column_type).oid;
-        Self { column_type, is_array: false, oid, has_typed_strings: false, column_name: None }
+    pub fn from_column_type(column_type: ColumnType) -> Self {
+        let oid = PgType::get_column_oid(column_type);
+        let (column_type, is_array) = match column_type {
+            ColumnType::Array(element) => (element.to_column_type(), true),
+            other => (other, false),
+        };
+        Self { column_type, is_array, oid, has_typed_strings: false, column_name: None }
     }
 
     /// Returns the type with `oid`, unless that leaves it unspecified.

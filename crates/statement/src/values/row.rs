@@ -45,8 +45,11 @@ pub fn check_assigned_columns(
     sources: &[ResultColumn],
 ) -> SqlResult<()> {
     for (&column, source) in columns.iter().zip(sources).filter(|(_, source)| !source.is_untyped) {
-        if let Err(error) = check_assignment(source.column_type, schema.columns[column].column_type)
-        {
+        let target = match (schema.columns[column].column_type, source.find_element_type()) {
+            (ColumnType::Array(element), Some(_)) => element.to_column_type(),
+            (target, _) => target,
+        };
+        if let Err(error) = check_assignment(source.column_type, target) {
             check_column_value(schema, column, Err(error))?;
         }
     }

@@ -116,8 +116,8 @@ SELECT * FROM pg_catalog.pg_locks
 --> error 0A000 pg_catalog.pg_locks
 WITH removed AS (DELETE FROM t) SELECT 1
 --> error 0A000 a write inside WITH
-CREATE TABLE lists AS SELECT ARRAY[1]
---> error 0A000 a column of an array type
+CREATE TABLE lists AS SELECT ARRAY[1.5]
+--> error 0A000 the column "array" with these arrays of numeric
 SELECT pg_size_pretty(length(pg_size_pretty(length(pg_size_pretty(length(pg_size_pretty(length(pg_size_pretty(length(pg_size_pretty(length(pg_size_pretty(length(pg_size_pretty(length('x'))))))))))))))))
 --> error 54001
 CREATE TABLE pairs (id int PRIMARY KEY, first float8, second float8); INSERT INTO pairs VALUES (1)

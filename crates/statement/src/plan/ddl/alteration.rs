@@ -118,7 +118,7 @@ fn plan_action(action: AlterAction) -> SqlResult<ActionPlan> {
             ActionPlan::SetDefault(name, default.as_deref().map(table::format_default).transpose()?)
         }
         AlterAction::SetType(name, data_type) => {
-            ActionPlan::SetType(name, rumordb_sql::convert_sql_type(&data_type)?)
+            ActionPlan::SetType(name, rumordb_sql::convert_declared_type(&data_type)?)
         }
         AlterAction::AddIdentity(name) => {
             ActionPlan::SetDefault(name, Some(NEXT_ID_CALL.to_owned()))

@@ -9,7 +9,7 @@ use std::iter::once;
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr, TableConstraint};
 use itertools::Itertools;
 use rumordb_catalog::{ColumnSpecification, TableDefinition};
-use rumordb_sql::{PgType, ResultColumn, convert_sql_type, is_default_collation};
+use rumordb_sql::{PgType, ResultColumn, convert_declared_type, is_default_collation};
 use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState, Value};
 
 use crate::id_generator::NEXT_ID_CALL;
@@ -88,7 +88,13 @@ pub fn build_result_columns(
     let mut builder = TableBuilder::default();
     for (index, column) in columns.iter().enumerate() {
         let name = names.get(index).unwrap_or(&column.name);
-        refuse_features(&[(column.find_element_type().is_some(), "a column of an array type")])?;
+        if let (Some(element), None) = (column.find_element_type(), column.storage_type) {
+            let feature = format_args!(
+                "the column \"{name}\" with these arrays of {}",
+                element.format_name()
+            );
+            return Err(SqlError::unsupported(feature).with_hint("Cast it to text[]."));
+        }
         let column_type = column.storage_type.ok_or_else(|| {
             let found =
                 PgType::find_by_oid(column.type_oid).filter(|found| found.0.is_catalog_type());
@@ -156,7 +162,7 @@ impl TableBuilder {
             "serial" | "serial2" | "serial4" | "smallserial" => {
                 return Err(build_narrow_identity_error());
             }
-            _ => self.start_column(name, convert_sql_type(&definition.data_type)?)?,
+            _ => self.start_column(name, convert_declared_type(&definition.data_type)?)?,
         };
         for option in &definition.options {
             match &option.option {
@@ -226,7 +232,7 @@ impl TableBuilder {
                 &mut self.columns[index];
             *is_nullable = false;
             if *column_type == ColumnType::Interval
-                || column_type.is_json()
+                || column_type.is_structured()
                 || get_type_family(*column_type) == TypeFamily::Float
             {
                 let message = format!(

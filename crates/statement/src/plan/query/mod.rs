@@ -231,14 +231,15 @@ pub fn format_input_reference(
     other_names: &[String],
     alias: &str,
 ) -> String {
-    // An input has Arrow types only, which do not tell the character and JSON types apart.
+    // An input has Arrow types only, which do not tell the types apart that are stored as text.
     let items = columns.iter().map(|column| match (quote_name(&column.name), column.column_type) {
         (
             name,
             target @ (ColumnType::Char { .. }
             | ColumnType::Varchar { .. }
             | ColumnType::Json
-            | ColumnType::Jsonb),
+            | ColumnType::Jsonb
+            | ColumnType::Array(_)),
         ) => {
             format!("CAST({name} AS {target}) AS {name}")
         }
