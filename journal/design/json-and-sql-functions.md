@@ -1,7 +1,7 @@
 # JSON, and functions in the language SQL
 
 Of 65 statements that a retail analyst would write, 51 gave PostgreSQL 15's rows. Five of the others needed JSON, two `CREATE FUNCTION` and
-one `MERGE`. With these, 59 do. Enums and `timestamp(3)` columns would each have gained none, so they are not built.
+one `MERGE`. With these, 59 did. Enums and `timestamp(3)` columns would each have gained none, so they are not built.
 
 ## JSON
 
