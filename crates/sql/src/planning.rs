@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
@@ -126,6 +127,14 @@ impl ResultColumn {
             storage_type: Some(column_type),
             is_untyped: false,
             is_zero_based: false,
+        }
+    }
+
+    /// Returns the Arrow type of the values, for a column that is no quotient.
+    pub fn to_arrow(&self) -> DataType {
+        match (self.column_type, self.find_element_type()) {
+            (ColumnType::Array(_), _) | (_, None) => self.column_type.to_arrow(),
+            (element_type, Some(_)) => DataType::new_list(element_type.to_arrow(), true),
         }
     }
 

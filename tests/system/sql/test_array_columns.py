@@ -40,6 +40,7 @@ def test_parameters_results_and_copy(shared_connection, is_binary):
     assert cursor.execute("TABLE lists ORDER BY id").fetchall() == rows
     for row in rows:
         assert cursor.execute("SELECT * FROM lists WHERE id = %s", row[:1]).fetchall() == [row]
+    assert cursor.execute("SELECT * FROM lists WHERE false").fetchall() == []
     assert [column.type_code for column in cursor.description] == [23, 1009, 1007, 1185]
     with cursor.copy(f"COPY (TABLE lists ORDER BY id) TO STDOUT {options}") as copy:
         copy.set_types(types)

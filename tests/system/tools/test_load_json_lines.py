@@ -7,7 +7,6 @@ from decimal import Decimal
 
 import pytest
 from support.cluster import fetch_rows
-from support.connections import count_rows
 from support.loading import load_file
 
 COLUMNS = """(id bigint PRIMARY KEY, amount numeric(30, 3), day date, is_paid bool, note text, payload jsonb,
@@ -71,4 +70,4 @@ def test_bad_file_names_its_cause_and_loads_nothing(shared_cluster, tmp_path, te
     shared_cluster.run_statements(f"CREATE TABLE IF NOT EXISTS refused {COLUMNS}")
     (tmp_path / "rows").write_bytes(text)
     assert message in load_file(shared_cluster, "refused", tmp_path / "rows").stderr
-    assert count_rows(shared_cluster.connect(), "refused") == 0
+    assert fetch_rows(shared_cluster.connect(), "TABLE refused") == []

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, TimestampMicrosecondType};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Field, Float64Type, TimeUnit, TimestampMicrosecondType,
+};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
 use bigdecimal::BigDecimal;
 use rumordb_sql::{
@@ -31,7 +33,9 @@ pub fn check_convertible(source: &DataType, column: &TableColumn) -> SqlResult<(
     let target = column.column_type.to_arrow();
     let is_convertible = match (source, find_column_type(source), column.column_type) {
         (DataType::Dictionary(_, values), ..) => return check_convertible(values, column),
-        (DataType::List(field) | DataType::LargeList(field), _, Array(element)) => {
+        (DataType::List(field) | DataType::LargeList(field), _, Array(element))
+            if is_decoded_exactly(field.data_type(), element) =>
+        {
             return check_convertible(field.data_type(), &describe_elements(column, element));
         }
         _ if source.is_nested() => false,
@@ -109,6 +113,16 @@ pub fn convert_array(
             let options = FormatOptions { time_zone: Some(zone), ..options.clone() };
             convert_through_text(&array, &infinite_rows, column, &options)
         }
+    }
+}
+
+/// Returns false for the elements that need a repair which only a top-level field gets: intervals, INT96
+/// timestamps, and the time zone of an instant.
+fn is_decoded_exactly(source: &DataType, target: ElementType) -> bool {
+    match source {
+        DataType::Timestamp(TimeUnit::Nanosecond, None) | DataType::Interval(_) => false,
+        DataType::Timestamp(_, Some(_)) => target == ElementType::TimestampTz,
+        _ => true,
     }
 }
 

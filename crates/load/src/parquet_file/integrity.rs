@@ -21,7 +21,7 @@ pub fn check_row_count(metadata: &ParquetMetaData) -> Result<()> {
     )))
 }
 
-/// Checks the page checksums of `chunk`, which is not nested, and that it has `row_count` values.
+/// Checks the page checksums of `chunk`, and that it has `row_count` values, or those of `row_count` lists.
 pub fn check_pages(
     file: &Arc<FileReader>,
     chunk: &ColumnChunkMetaData,
@@ -34,7 +34,9 @@ pub fn check_pages(
         let page = page?;
         value_count += if page.is_data_page() { page.num_values() as usize } else { 0 };
     }
-    if value_count == row_count {
+    let has_lists =
+        chunk.column_descr().max_rep_level() > 0 && 0 < row_count && row_count < value_count;
+    if value_count == row_count || has_lists && value_count as i64 == chunk.num_values() {
         return Ok(());
     }
     Err(ParquetError::General(format!(

@@ -179,7 +179,10 @@ impl ParquetFile {
         column: &TableColumn,
     ) -> bool {
         let field = self.metadata.schema().field(field_index);
-        let chunk = self.find_column_chunk(row_group, field_index);
+        // The statistics of a list describe its elements.
+        let chunk = self
+            .find_column_chunk(row_group, field_index)
+            .filter(|_| !field.data_type().is_nested());
         let null_count = chunk.and_then(|chunk| chunk.statistics()?.null_count_opt());
         if column.is_nullable && null_count == Some(row_group.num_rows() as u64) {
             return true;

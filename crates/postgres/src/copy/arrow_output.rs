@@ -31,13 +31,7 @@ impl ArrowEncoder {
             let feature = format_args!("the array \"{}\" in the format arrow", column.name);
             return Err(SqlError::unsupported(feature).with_hint("Cast it to text."));
         }
-        let build_field = |column: &ResultColumn| {
-            let data_type = match column.find_element_type() {
-                Some(_) => DataType::new_list(column.column_type.to_arrow(), true),
-                None => column.column_type.to_arrow(),
-            };
-            Field::new(&column.name, data_type, true)
-        };
+        let build_field = |column: &ResultColumn| Field::new(&column.name, column.to_arrow(), true);
         Ok(Self {
             schema: Arc::new(Schema::new(columns.iter().map(build_field).collect_vec())),
             column_types: columns.iter().map(|column| column.column_type).collect(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
+use arrow::datatypes::{Field, Schema};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use rumordb_sql::ResultColumn;
@@ -11,7 +12,6 @@ use rumordb_types::{SqlResult, SqlState};
 
 use crate::copy::{CopyFormat, CopyInPlan};
 use crate::node::INLINE_DATA_BYTES;
-use crate::values::build_batch;
 
 /// The result of a statement, or the part of its work that needs the connection.
 pub enum Outcome {
@@ -66,7 +66,7 @@ impl Rows {
                 Some(None) => {
                     break RowSource::Batch(match batches.first() {
                         Some(first) => concat_batches(first.schema_ref(), &batches)?,
-                        None => build_batch(&self.columns, &[])?,
+                        None => build_empty_batch(&self.columns),
                     });
                 }
                 item => {
@@ -77,6 +77,11 @@ impl Rows {
         };
         Ok(Self { source, ..self })
     }
+}
+
+fn build_empty_batch(columns: &[ResultColumn]) -> RecordBatch {
+    let fields = columns.iter().map(|column| Field::new(&column.name, column.to_arrow(), true));
+    RecordBatch::new_empty(Schema::new(fields.collect::<Vec<_>>()).into())
 }
 
 impl RowSource {
