@@ -21,7 +21,11 @@ The comparison with PostgreSQL found one wrong answer: `WITH ORDINALITY` numbere
 ### Columns
 
 `ColumnType` gained `Json` and `Jsonb`, which segments, backups and stores hold as that same text. So no storage format changed, and a column needs no conversion before an operator.
-A binary encoding would make a field access cheaper, but every operator, the loader and the stores would need both forms. It is not built or measured.
+A binary encoding would make a field access cheaper, but every operator, the loader and the stores would need both forms. It is not built.
+
+**The target of grouping by a field as fast as DuckDB is missed.** `SELECT p ->> 'tender', count(*) ... GROUP BY 1` over 2e6 documents of five fields took 1.67 to 1.73 CPU seconds in three runs, and DuckDB 2.0.1 took 0.29 to 0.31.
+That was a build at optimization level 1 on a busy machine, so the ratio of 5.7 is too high by an unknown factor. In `perf`, most samples split the members: one `serde_json` deserializer for each key and value, also after
+the match. Decompression has 2%. The next steps are a scanner for text that is known to be valid, which stops at the match of a `jsonb`, and one columnar function for `->>` in place of two that copy each row.
 
 The risk of a text-backed type is a path that treats it as a text. Every write passes `parse_json`, by `parse_text` or `assign_array`. The direct plans compare stored values by their
 representation, so `convert_exactly` refuses a document and they fall back to a query, and a document cannot be a key. A keyed update empties the texts that it does not use, and must not empty a document.
