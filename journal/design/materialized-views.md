@@ -16,5 +16,5 @@ The time zone is stored because `sold_at::date` would otherwise give each reader
 The plan tells whether a scan can have partial aggregates, but only the build tells whether a segment has few enough groups. So `CREATE` runs a qualifying query a third time, and its notice
 has the number of rows that this run has scanned. A query that does not qualify is planned and never run, so its errors, such as a division by zero, appear at the first read.
 
-With it, 60 of the 65 analyst statements gave PostgreSQL 15's rows. On a new table of 3e8 rows, a read of a view of 50 groups scanned no row and took 22 ms after one dbt build. After the next it scanned 7e6 rows
+With it, 60 of the 65 analyst statements gave PostgreSQL 15's rows, and with array columns 61. On a new table of 3e8 rows, a read of a view of 50 groups scanned no row and took 22 ms after one dbt build. After the next it scanned 7e6 rows
 and took 59 ms, probably because merges had just replaced segments. Both are single runs on a busy machine.
