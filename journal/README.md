@@ -124,6 +124,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Loading the exact values of a file](design/exact-file-values.md)
 - [Text dialects, and columns in paths](design/text-dialects-and-partition-paths.md)
 - [Backup and restore](design/backup.md)
+- [Role membership, default privileges and the audit log](design/roles-and-audit.md)
 - [Export, incremental backups and object storage](design/export-and-incremental-backup.md)
 - [Query history, connections, shutdown and certificates](design/operating-a-cluster.md)
 

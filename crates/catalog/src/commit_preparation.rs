@@ -185,6 +185,9 @@ impl Catalog {
             Entry::ChangeAccess(change) => match change.find_permission() {
                 Some(Permission::Table(_, table, _)) => !tables.contains(&table),
                 Some(Permission::Schema(_, schema, _)) => !schemas.contains(&schema),
+                Some(Permission::Default(scope, ..)) => {
+                    scope.schema.is_none_or(|schema| !schemas.contains(&schema))
+                }
                 _ => true,
             },
             _ => true,

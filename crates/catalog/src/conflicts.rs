@@ -10,8 +10,8 @@ use super::entry::Entry;
 use super::names::strip_conflict_suffix;
 use super::overridden_changes::find_altered_column;
 use super::{
-    AccessChange, Catalog, CatalogTable, ColumnSpecification, Permission, RetentionPeriod,
-    RetentionPolicy, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
+    AccessChange, Catalog, CatalogTable, ColumnSpecification, DefaultPrivilege, Permission,
+    RetentionPeriod, RetentionPolicy, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
 };
 
 impl Catalog {
@@ -221,6 +221,16 @@ impl Catalog {
         Some(match permission {
             Permission::Login(_) => "ALTER ROLE LOGIN".to_owned(),
             Permission::Superuser(_) => "ALTER ROLE SUPERUSER".to_owned(),
+            Permission::Inheritance(_) => "ALTER ROLE INHERIT".to_owned(),
+            Permission::Membership(_, group) => {
+                format!("GRANT {}", self.access.find_declared_name(group)?)
+            }
+            Permission::Default(_, _, DefaultPrivilege::Table(privilege)) => {
+                format!("ALTER DEFAULT PRIVILEGES GRANT {privilege} ON TABLES")
+            }
+            Permission::Default(_, _, DefaultPrivilege::Schema(privilege)) => {
+                format!("ALTER DEFAULT PRIVILEGES GRANT {} ON SCHEMAS", format_keyword(&privilege))
+            }
             Permission::Table(_, id, privilege) => {
                 let table = self.list_tables().find(|table| table.privilege_id == id)?;
                 format!("GRANT {privilege} ON {}", table.name)

@@ -7,9 +7,9 @@ use rumordb_types::{TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Catalog, CatalogTable, CatalogView, ColumnSpecification, DatabasePrivilege, IndexDefinition,
-    PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege, RetentionPeriod, RoleId,
-    SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
+    Catalog, CatalogTable, CatalogView, ColumnSpecification, DatabasePrivilege, DefaultPrivilege,
+    IndexDefinition, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege, RetentionPeriod,
+    RoleId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
 };
 
 /// The objects of a catalog. They refer to each other by name.
@@ -40,6 +40,25 @@ pub struct CatalogDump {
     /// All privileges on the database, each with its role or `None` for `PUBLIC`.
     #[serde(default)]
     pub database_grants: Option<Vec<(Option<String>, DatabasePrivilege)>>,
+    /// Each member with a role of which it is a direct member.
+    #[serde(default)]
+    pub memberships: Vec<(String, String)>,
+    /// The default privileges.
+    #[serde(default)]
+    pub default_grants: Vec<DefaultGrantDump>,
+}
+
+/// One default privilege.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DefaultGrantDump {
+    /// The role that creates the objects, unless that is the role of the configuration.
+    pub creator_name: Option<String>,
+    /// Their schema, or `None` for any.
+    pub schema_name: Option<String>,
+    /// The role, or `None` for `PUBLIC`.
+    pub role_name: Option<String>,
+    /// The granted privilege.
+    pub privilege: DefaultPrivilege,
 }
 
 /// The owner and the comments of one table or view.
@@ -89,6 +108,8 @@ pub struct RoleDump {
     pub name: String,
     pub can_log_in: bool,
     pub is_superuser: bool,
+    #[serde(default)]
+    pub is_noinherit: bool,
     pub password_verifier: Option<PasswordVerifier>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub connection_limit: Option<u32>,
@@ -174,10 +195,14 @@ impl Catalog {
         for (name, role) in access.list_roles() {
             let attributes = access.get_attributes(role);
             let settings = attributes.list_settings();
+            let groups =
+                access.list_direct_groups(role).filter_map(|group| access.find_role_name(group));
+            dump.memberships.extend(groups.map(|group| (name.to_owned(), group.to_owned())));
             dump.roles.push(RoleDump {
                 name: name.to_owned(),
                 can_log_in: access.has_permission(Permission::Login(role)),
                 is_superuser: access.has_permission(Permission::Superuser(role)),
+                is_noinherit: !access.has_permission(Permission::Inheritance(role)),
                 password_verifier: access.find_verifier(role).cloned(),
                 connection_limit: attributes.find_connection_limit(),
                 settings: settings.map(|(name, value)| (name.into(), value.into())).collect(),
@@ -207,7 +232,25 @@ impl Catalog {
         let privileges =
             [DatabasePrivilege::Create, DatabasePrivilege::Temporary, DatabasePrivilege::Store];
         dump.database_grants = Some(self.list_grants(privileges, Permission::Database));
+        dump.default_grants = self.list_default_grants();
         dump
+    }
+
+    /// Returns the default privileges of existing roles and schemas, ordered by scope and role.
+    pub fn list_default_grants(&self) -> Vec<DefaultGrantDump> {
+        let schema_names: BTreeMap<_, _> =
+            self.list_schemas().map(|(name, id)| (id, name)).collect();
+        let find_name = |role: Option<RoleId>| Some(self.access.find_role_name(role?)?.to_owned());
+        let grants =
+            self.access.list_default_privileges().filter_map(|(scope, grantee, privilege)| {
+                let schema_name = match scope.schema {
+                    Some(schema) => Some((*schema_names.get(&schema)?).to_owned()),
+                    None => None,
+                };
+                let (creator_name, role_name) = (find_name(scope.creator), find_name(grantee));
+                Some(DefaultGrantDump { creator_name, schema_name, role_name, privilege })
+            });
+        grants.collect()
     }
 
     /// Returns which of `privileges` are granted to each role, or with `None` to `PUBLIC`.

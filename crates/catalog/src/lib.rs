@@ -51,8 +51,8 @@ use self::entry::Entry;
 use self::names::{NameClaims, NameVersions};
 
 pub use access::{
-    AccessChange, AccessControl, ChangeId, DatabasePrivilege, PasswordVerifier, Permission,
-    Privilege, RoleId, SchemaPrivilege,
+    AccessChange, AccessControl, ChangeId, DatabasePrivilege, DefaultPrivilege, DefaultScope,
+    PasswordVerifier, Permission, Privilege, RoleId, SchemaPrivilege,
 };
 pub use alteration::{Alteration, ColumnDrop, TableAlterations};
 pub use definition::{
@@ -60,7 +60,8 @@ pub use definition::{
     validate_schema,
 };
 pub use dump::{
-    CatalogDump, GrantDump, RelationDump, RetentionDump, RoleDump, SchemaDump, TableDump,
+    CatalogDump, DefaultGrantDump, GrantDump, RelationDump, RetentionDump, RoleDump, SchemaDump,
+    TableDump,
 };
 pub use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, parse_entry_row};
 pub use generations::build_sweep;

@@ -102,7 +102,8 @@ impl Catalog {
             }
             Entry::ChangeAccess(AccessChange::DropRole(role)) => {
                 let targets =
-                    changes.entries.keys().filter(|target| target.find_role() == Some(*role));
+                    changes.entries.keys().filter(|target| target.find_role() == Some(*role)
+ || matches!(target, Target::Permission(Permission::Membership(_, group)) if group == role));
                 for target in targets.copied().collect_vec() {
                     changes.remove_entries(target, removal, |_| true);
                 }
@@ -135,6 +136,11 @@ impl Catalog {
                     self.drops.contains_key(&table)
                         || (find_altered_column(entry).zip(dropped_columns))
                             .is_some_and(|(column, dropped)| dropped.contains_key(&column))
+                }
+                Target::Permission(Permission::Membership(_, group))
+                    if self.access.is_role_dropped(group) =>
+                {
+                    true
                 }
                 Target::Permission(permission) => !self.access.has_permission(permission),
                 Target::Role(_) => false,

@@ -171,7 +171,7 @@ impl Catalog {
                 changes.add_change(commit.id, *policy, *version, Some(replaced_commits));
             }
             Entry::ChangeAccess(change) => {
-                Arc::make_mut(&mut self.access).apply_change(change.clone(), commit.id);
+                Arc::make_mut(&mut self.access).apply_change(change.clone(), commit.id, seen);
                 self.access_cut.join(cut);
             }
             Entry::LoadTable { .. } => {

@@ -26,6 +26,8 @@ pub struct PostgresConfig {
     pub has_joined_new_cluster: bool,
     /// The store whose tills this endpoint serves, if it is not a node of the cluster.
     pub store: Option<std::sync::Arc<rumordb_store::Store>>,
+    /// The directory of the audit log, if there is one.
+    pub audit_directory: Option<std::path::PathBuf>,
 }
 
 /// A certificate chain with its private key.

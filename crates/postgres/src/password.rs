@@ -89,7 +89,7 @@ impl RoleDirectory {
         let role = access
             .find_role(name)
             .filter(|&role| access.has_permission(Permission::Login(role)))?;
-        Some((Principal::Role(name.into(), role), access.find_verifier(role)?.clone()))
+        Some((Principal::Role(name.into(), role, None), access.find_verifier(role)?.clone()))
     }
 }
 

@@ -9,7 +9,9 @@ use prometheus_client::registry::Registry;
 use rumordb_maintenance::Maintenance;
 use rumordb_query::QueryEngine;
 use rumordb_replication::Replication;
-use rumordb_statement::{Node, NodeConfig, Principal, Session, run_temporary_table_cleanup};
+use rumordb_statement::{
+    AuditLog, Node, NodeConfig, Principal, Session, run_temporary_table_cleanup,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -83,6 +85,12 @@ impl PostgresServer {
             store: config.store.clone(),
             builtin_catalog: &PgCatalog,
             build_verifier,
+            audit_log: config
+                .audit_directory
+                .as_deref()
+                .map(AuditLog::start)
+                .transpose()?
+                .map(Arc::new),
         };
         let endpoint = Arc::new(Endpoint {
             authenticator: Authenticator::new(
@@ -214,18 +222,24 @@ impl Endpoint {
                     }
                     return transport.close_stream().await;
                 }
-                Handshake::Refused => return Ok(()),
+                Handshake::Refused(user, state) => {
+                    self.node.audit_failed_login(&user, address.ip(), state);
+                    return Ok(());
+                }
             };
+        let user = parameters.get("user").cloned().unwrap_or_default();
         let session = self
             .check_connection_count(&principal)
             .and_then(|()| Session::start(self.node.clone(), principal, address.ip(), parameters));
         match session {
             Ok(session) => {
+                session.audit_login();
                 self.sessions
                     .track_future(Connection::new(transport, session, self.metrics.clone()).run())
                     .await
             }
             Err(error) => {
+                self.node.audit_failed_login(&user, address.ip(), error.state);
                 transport.write_error("FATAL", error)?;
                 transport.flush().await
             }

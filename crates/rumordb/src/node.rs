@@ -320,6 +320,7 @@ fn build_postgres_config(
         client_addresses: client_addresses.collect(),
         has_joined_new_cluster: false,
         store: None,
+        audit_directory: Some(config.data_directory.join("audit")),
     })
 }
 

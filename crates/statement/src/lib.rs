@@ -11,6 +11,7 @@
 //! [`Outcome`] with Arrow batches. It supplies what depends on PostgreSQL's encodings and catalog: a
 //! [`CopyDecoder`] and the [`BuiltinCatalog`]. `system` has the tables of the schema `system`.
 
+mod audit_log;
 mod builtin_catalog;
 mod copy;
 mod id_generator;
@@ -23,6 +24,7 @@ mod session;
 mod system;
 mod values;
 
+pub use audit_log::AuditLog;
 pub use builtin_catalog::{BuiltinCatalog, BuiltinRows};
 pub use copy::{CopyDecoder, CopyFormat, CopyInPlan, Encoding, Force};
 pub use node::{Node, NodeConfig, VerifierBuilder};

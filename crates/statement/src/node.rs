@@ -22,13 +22,13 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::BuiltinCatalog;
 use crate::id_generator::IdGenerator;
 use crate::plan::PlanCache;
 use crate::session::{FeedRounds, StatementMemory, TemporarySchemas, write_task_rows};
 use crate::system::{
     ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
 };
+use crate::{AuditLog, BuiltinCatalog};
 
 /// The statements that may be planned at the same time, besides the slow ones.
 const PLANNING_THREAD_COUNT: usize = 16;
@@ -65,6 +65,8 @@ pub struct NodeConfig {
     pub builtin_catalog: &'static dyn BuiltinCatalog,
     /// Derives the verifiers of the protocol's authentication method.
     pub build_verifier: VerifierBuilder,
+    /// Receives the logins and the DDL.
+    pub audit_log: Option<Arc<AuditLog>>,
 }
 
 /// The layers below the SQL endpoint, and its caches.
@@ -84,6 +86,7 @@ pub struct Node {
     pub(crate) maintenance: Arc<Maintenance>,
     pub(crate) builtin_catalog: &'static dyn BuiltinCatalog,
     pub(crate) build_verifier: VerifierBuilder,
+    pub(crate) audit_log: Option<Arc<AuditLog>>,
     pub(crate) conflict_cursors: Arc<ConflictCursors>,
     pub(crate) temporary_schemas: TemporarySchemas,
     /// The tables whose first loads are in `COMMIT`.
@@ -126,6 +129,7 @@ impl Node {
             maintenance,
             builtin_catalog: config.builtin_catalog,
             build_verifier: config.build_verifier,
+            audit_log: config.audit_log,
             conflict_cursors: Arc::default(),
             temporary_schemas: TemporarySchemas::default(),
             first_loads: Mutex::default(),

@@ -7,21 +7,34 @@ use rumordb_catalog::{
     SchemaPrivilege,
 };
 
-/// The role that a client has authenticated as.
+/// The role that a client has authenticated as, or has chosen with `SET ROLE`.
 #[derive(Clone)]
 pub enum Principal {
     /// The superuser in the nodes' configuration, which no statement can change.
     Administrator,
-    /// A role of the catalog. It loses all access once its name no longer refers to it.
-    Role(Arc<str>, RoleId),
+    /// A role of the catalog. It loses all access once its name no longer refers to it, or once the
+    /// role that has assumed it, if there is one, may no longer do so.
+    Role(Arc<str>, RoleId, Option<Arc<Principal>>),
 }
 
 impl Principal {
     /// Returns the role of [`CatalogTable::owner`]. One that is dropped has no name and no access.
     pub(crate) fn from_owner(access: &AccessControl, owner: Option<RoleId>) -> Self {
         owner.map_or(Self::Administrator, |role| {
-            Self::Role(access.find_role_name(role).unwrap_or_default().into(), role)
+            Self::Role(access.find_role_name(role).unwrap_or_default().into(), role, None)
         })
+    }
+
+    /// Returns the role, unless it is that of the configuration.
+    pub(crate) fn get_role_id(&self) -> Option<RoleId> {
+        if let Self::Role(_, role, _) = self { Some(*role) } else { None }
+    }
+
+    /// Returns whether the role may act as `group`, which is `None` for the role of the configuration.
+    pub(crate) fn is_member(&self, access: &AccessControl, group: Option<RoleId>) -> bool {
+        self.is_superuser(access)
+            || (self.find_role(access).zip(group))
+                .is_some_and(|(role, group)| access.list_groups(role).contains(&group))
     }
 
     /// Returns whether the role may run any statement.
@@ -45,7 +58,7 @@ impl Principal {
 
     /// Returns whether the role may alter `table` and grant privileges on it.
     pub(crate) fn is_owner(&self, access: &AccessControl, table: &CatalogTable) -> bool {
-        table.owner.is_some_and(|owner| self.find_role(access) == Some(owner))
+        table.owner.is_some_and(|owner| self.has_inherited_role(access, |role| role == owner))
             || self.is_superuser(access)
     }
 
@@ -72,19 +85,31 @@ impl Principal {
             || self.is_granted(access, |grantee| Permission::Database(grantee, privilege))
     }
 
-    /// Returns whether the role or `PUBLIC` holds the permission that `build_permission` returns for it.
+    /// Returns whether the role, one that it inherits from or `PUBLIC` holds the permission that `build_permission` returns for it.
     fn is_granted(
         &self,
         access: &AccessControl,
         build_permission: impl Fn(Option<RoleId>) -> Permission,
     ) -> bool {
         let has_permission = |grantee| access.has_permission(build_permission(grantee));
-        self.find_role(access)
-            .is_some_and(|role| has_permission(Some(role)) || has_permission(None))
+        self.has_inherited_role(access, |role| has_permission(Some(role)) || has_permission(None))
     }
 
-    fn find_role(&self, access: &AccessControl) -> Option<RoleId> {
-        let Self::Role(name, role) = self else { return None };
-        access.find_role(name).filter(|current| current == role)
+    /// Returns whether the role, or one whose privileges it inherits, satisfies `predicate`.
+    fn has_inherited_role(
+        &self,
+        access: &AccessControl,
+        predicate: impl Fn(RoleId) -> bool,
+    ) -> bool {
+        self.find_role(access).is_some_and(|role| {
+            predicate(role) || access.list_inherited_roles(role).into_iter().any(predicate)
+        })
+    }
+
+    /// Returns the role of the catalog, unless it has lost all access.
+    pub(crate) fn find_role(&self, access: &AccessControl) -> Option<RoleId> {
+        let Self::Role(name, role, login) = self else { return None };
+        let is_permitted = login.as_ref().is_none_or(|login| login.is_member(access, Some(*role)));
+        access.find_role(name).filter(|current| current == role && is_permitted)
     }
 }

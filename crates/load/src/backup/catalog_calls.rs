@@ -55,6 +55,12 @@ pub(super) fn format_restore_calls(catalog: &CatalogDump) -> Result<Vec<String>>
     for grant in remainder.grants {
         parts.reserve_part(&grant)?.grants.push(grant);
     }
+    for membership in remainder.memberships {
+        parts.reserve_part(&membership)?.memberships.push(membership);
+    }
+    for grant in remainder.default_grants {
+        parts.reserve_part(&grant)?.default_grants.push(grant);
+    }
     for grants in remainder.schema_grants {
         parts.reserve_part(&grants)?.schema_grants.push(grants);
     }

@@ -4,6 +4,7 @@
 //! text by column name, so one row can serve several tables. It can also hold values that are no
 //! column, for functions such as `pg_get_viewdef`.
 
+mod access;
 mod relations;
 mod rows;
 mod schemas;

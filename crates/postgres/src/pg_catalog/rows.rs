@@ -14,7 +14,7 @@ use rumordb_types::hash::hash_bytes;
 
 /// The OIDs of the objects that users create. Some clients hold an OID in a signed 32-bit integer.
 const USER_OIDS: std::ops::Range<u64> = 16_384..1 << 31;
-const ADMINISTRATOR_OID: u32 = 10;
+pub(super) const ADMINISTRATOR_OID: u32 = 10;
 pub(super) const TABLE_METHOD_OID: u32 = 2;
 pub(super) const INDEX_METHOD_OID: u32 = 403;
 
@@ -143,12 +143,16 @@ impl CatalogRows {
         self.add_role(
             ADMINISTRATOR_OID,
             &context.administrator,
-            [true; 2],
+            [true; 3],
             &RoleAttributes::default(),
         );
         let access = context.name_scope.catalog.get_access_control();
         for (name, role) in access.list_roles() {
-            let permissions = [Permission::Login(role), Permission::Superuser(role)];
+            let permissions = [
+                Permission::Login(role),
+                Permission::Superuser(role),
+                Permission::Inheritance(role),
+            ];
             let (oid, _) = self.describe_owner(Some(role), context);
             self.add_role(
                 oid,
@@ -157,13 +161,15 @@ impl CatalogRows {
                 access.get_attributes(role),
             );
         }
+        access.list_roles().for_each(|(_, role)| self.add_memberships(role, context));
+        self.add_default_privileges(context);
     }
 
     fn add_role(
         &mut self,
         oid: u32,
         name: &str,
-        [can_log_in, is_superuser]: [bool; 2],
+        [can_log_in, is_superuser, inherits]: [bool; 3],
         attributes: &RoleAttributes,
     ) {
         let mut fields = build_fields!(
@@ -171,6 +177,7 @@ impl CatalogRows {
             rolname usename = name,
             identifier = quote_identifier(name),
             rolsuper usesuper = is_superuser,
+            rolinherit = inherits,
             rolcanlogin = can_log_in,
             rolconnlimit = attributes.find_connection_limit().map_or(-1, i64::from),
         );

@@ -11,7 +11,7 @@ use super::rows::{CatalogRows, Fields, build_fields};
 const FIXED_OIDS: [(&str, u32); 3] =
     [("pg_catalog", 11), ("information_schema", 13_000), (PUBLIC_SCHEMA, 2200)];
 /// Each privilege with its letter in an access control list.
-const PRIVILEGES: [(SchemaPrivilege, char); 2] =
+pub(super) const PRIVILEGES: [(SchemaPrivilege, char); 2] =
     [(SchemaPrivilege::Usage, 'U'), (SchemaPrivilege::Create, 'C')];
 
 impl CatalogRows {

@@ -32,8 +32,8 @@ pub enum Handshake {
     Authenticated(Transport, Principal, BTreeMap<String, String>),
     /// The connection only carried a cancel request.
     Cancel(Transport, CancelRequest),
-    /// The client has received a fatal error.
-    Refused,
+    /// The client that has named this role has received a fatal error.
+    Refused(String, SqlState),
 }
 
 /// Negotiates TLS with clients and verifies their passwords.
@@ -85,8 +85,12 @@ impl Authenticator {
         match result.and_then(|principal| check_database(&parameters).map(|()| principal)) {
             Ok(principal) => Ok(Handshake::Authenticated(transport, principal, parameters)),
             Err(error) => {
+                let (user, state) =
+                    (parameters.get("user").cloned().unwrap_or_default(), error.state);
                 transport.write_error("FATAL", error)?;
-                transport.flush().await.map(|()| Handshake::Refused)
+                // The attempt is audited also if the client has disconnected.
+                let _ = transport.flush().await;
+                Ok(Handshake::Refused(user, state))
             }
         }
     }
@@ -239,6 +243,7 @@ mod tests {
             tls: None,
             token_key: [7; 32],
             open_file_limit: usize::MAX,
+            audit_directory: None,
             has_joined_new_cluster: false,
             client_addresses: BTreeMap::new(),
         };

@@ -148,7 +148,7 @@ async fn analyst_only_reads_the_granted_tables() {
     check_statements(&analyst, sql, "error 42501 must be owner").await;
     check_sql(&analyst, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM salaries", DENIED).await;
     check_sql(&analyst, "ROLLBACK; SET SESSION AUTHORIZATION rumordb", "error").await;
-    check_sql(&analyst, "SET ROLE rumordb", "error 0A000").await;
+    check_sql(&analyst, "SET ROLE rumordb", DENIED).await;
 
     let sql = "GRANT UPDATE, SELECT ON sales, revenue TO PUBLIC; \
                CREATE OR REPLACE VIEW revenue AS SELECT 7::bigint AS sum; TRUNCATE sales";

@@ -47,6 +47,7 @@ impl SqlCluster {
             }),
             token_key: [7; 32],
             open_file_limit: usize::MAX,
+            audit_directory: None,
             has_joined_new_cluster: false,
             client_addresses: Default::default(),
         };

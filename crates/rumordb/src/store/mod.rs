@@ -109,6 +109,7 @@ async fn serve_until_signal(
         client_addresses: Default::default(),
         has_joined_new_cluster: true,
         store: Some(store),
+        audit_directory: None,
     };
     let server = PostgresServer::start(postgres_config, replication, engine)
         .await

@@ -1,9 +1,9 @@
-//! The grammar of `CREATE`, `ALTER` and `DROP ROLE`, `GRANT` and `REVOKE`.
+//! The grammar of `CREATE`, `ALTER` and `DROP ROLE`, `GRANT`, `REVOKE` and `ALTER DEFAULT PRIVILEGES`.
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use rumordb_catalog::{DatabasePrivilege, Privilege, SchemaPrivilege};
+use rumordb_catalog::{DatabasePrivilege, DefaultPrivilege, Privilege, SchemaPrivilege};
 
 use super::control::{SettingAssignment, parse_assignments, parse_setting_name};
 use super::cursor::refuse_statement;
@@ -11,12 +11,24 @@ use super::{
     ParserResult, Statement, consume_any_words, consume_words, expect_words, is_at_end, parse_name,
 };
 
+const SCHEMA_PRIVILEGES: [(SchemaPrivilege, &str); 2] =
+    [(SchemaPrivilege::Usage, "usage"), (SchemaPrivilege::Create, "create")];
+
 /// A statement about roles. It has no text form, because it can hold a password.
 pub enum AccessStatement {
     CreateRole(String, RoleOptions),
     AlterRole(String, RoleOptions),
-    DropRoles { names: Vec<String>, if_exists: bool },
+    DropRoles {
+        names: Vec<String>,
+        if_exists: bool,
+    },
     ChangePrivileges(PrivilegeChange),
+    /// `GRANT groups TO members`, or its `REVOKE`.
+    ChangeMemberships {
+        is_grant: bool,
+        group_names: Vec<String>,
+        member_names: Vec<String>,
+    },
 }
 
 /// The options that a statement names.
@@ -24,12 +36,17 @@ pub enum AccessStatement {
 pub struct RoleOptions {
     pub can_log_in: Option<bool>,
     pub is_superuser: Option<bool>,
+    pub inherits: Option<bool>,
     /// Empty for `PASSWORD NULL`.
     pub password: Option<String>,
     /// -1 removes the limit.
     pub connection_limit: Option<i64>,
     pub settings: Vec<SettingAssignment>,
     pub resets_all_settings: bool,
+    /// `IN ROLE`.
+    pub group_names: Vec<String>,
+    /// `ROLE`.
+    pub member_names: Vec<String>,
 }
 
 /// A `GRANT` or a `REVOKE`.
@@ -46,6 +63,13 @@ pub enum PrivilegeTarget {
     AllTables(Vec<Privilege>, Vec<String>),
     Schemas(Vec<SchemaPrivilege>, Vec<String>),
     Database(Vec<DatabasePrivilege>, String),
+    /// The objects that the named roles will create in the named schemas. Without names, those are the
+    /// current role and any schema.
+    Defaults {
+        privileges: Vec<DefaultPrivilege>,
+        creator_names: Vec<String>,
+        schema_names: Vec<String>,
+    },
 }
 
 impl AccessStatement {
@@ -55,6 +79,12 @@ impl AccessStatement {
             Self::CreateRole(..) => "CREATE ROLE",
             Self::AlterRole(..) => "ALTER ROLE",
             Self::DropRoles { .. } => "DROP ROLE",
+            Self::ChangeMemberships { is_grant: true, .. } => "GRANT ROLE",
+            Self::ChangeMemberships { .. } => "REVOKE ROLE",
+            Self::ChangePrivileges(PrivilegeChange {
+                target: PrivilegeTarget::Defaults { .. },
+                ..
+            }) => "ALTER DEFAULT PRIVILEGES",
             Self::ChangePrivileges(change) if change.is_grant => "GRANT",
             Self::ChangePrivileges(_) => "REVOKE",
         }
@@ -64,9 +94,9 @@ impl AccessStatement {
 /// Parses a statement about roles. Consumes nothing if the statement is another.
 pub(super) fn parse_access_statement(parser: &mut Parser) -> ParserResult<Option<Statement>> {
     Ok(Some(if consume_words(parser, "create role") {
-        parse_role(parse_name(parser)?, parser, None, AccessStatement::CreateRole)?
+        parse_role(parse_name(parser)?, parser, None, true)?
     } else if consume_words(parser, "create user") {
-        parse_role(parse_name(parser)?, parser, Some(true), AccessStatement::CreateRole)?
+        parse_role(parse_name(parser)?, parser, Some(true), true)?
     } else if consume_any_words(parser, &["alter role", "alter user"]) {
         parse_role_alteration(parser)?
     } else if consume_any_words(parser, &["drop role", "drop user"]) {
@@ -77,8 +107,8 @@ pub(super) fn parse_access_statement(parser: &mut Parser) -> ParserResult<Option
         parse_privilege_change(parser, true)?
     } else if consume_words(parser, "revoke") {
         parse_privilege_change(parser, false)?
-    } else if consume_any_words(parser, &["alter default privileges", "set role"]) {
-        refuse_statement(parser, "ALTER DEFAULT PRIVILEGES or SET ROLE")
+    } else if consume_words(parser, "alter default privileges") {
+        parse_default_privileges(parser)?
     } else {
         return Ok(None);
     }))
@@ -96,7 +126,7 @@ fn parse_role_alteration(parser: &mut Parser) -> ParserResult<Statement> {
     } else if consume_words(parser, "reset") {
         options.settings = vec![(parse_setting_name(parser)?, None)];
     } else {
-        return parse_role(name, parser, None, AccessStatement::AlterRole);
+        return parse_role(name, parser, None, false);
     }
     Ok(Statement::Access(AccessStatement::AlterRole(name, options)))
 }
@@ -105,10 +135,10 @@ fn parse_role(
     name: String,
     parser: &mut Parser,
     can_log_in: Option<bool>,
-    build_statement: fn(String, RoleOptions) -> AccessStatement,
+    is_new: bool,
 ) -> ParserResult<Statement> {
-    const DEFAULT_OPTIONS: [&str; 5] =
-        ["inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"];
+    const DEFAULT_OPTIONS: [&str; 4] =
+        ["nocreatedb", "nocreaterole", "noreplication", "nobypassrls"];
     let mut options = RoleOptions { can_log_in, ..Default::default() };
     consume_words(parser, "with");
     while !is_at_end(parser) {
@@ -116,6 +146,12 @@ fn parse_role(
             options.can_log_in = Some(is_set);
         } else if let Some(is_set) = parse_flag(parser, "superuser") {
             options.is_superuser = Some(is_set);
+        } else if let Some(is_set) = parse_flag(parser, "inherit") {
+            options.inherits = Some(is_set);
+        } else if is_new && consume_any_words(parser, &["in role", "in group"]) {
+            options.group_names = parser.parse_comma_separated(parse_name)?;
+        } else if is_new && consume_any_words(parser, &["role", "user"]) {
+            options.member_names = parser.parse_comma_separated(parse_name)?;
         } else if consume_words(parser, "password null") {
             options.password = Some(String::new());
         } else if consume_any_words(parser, &["password", "encrypted password"]) {
@@ -127,10 +163,12 @@ fn parse_role(
         } else if !consume_any_words(parser, &DEFAULT_OPTIONS) {
             return Ok(refuse_statement(
                 parser,
-                "a role option other than LOGIN, SUPERUSER, PASSWORD or CONNECTION LIMIT",
+                "a role option other than LOGIN, SUPERUSER, INHERIT, PASSWORD, CONNECTION LIMIT, IN ROLE or ROLE",
             ));
         }
     }
+    let build_statement =
+        if is_new { AccessStatement::CreateRole } else { AccessStatement::AlterRole };
     Ok(Statement::Access(build_statement(name, options)))
 }
 
@@ -141,27 +179,103 @@ fn parse_flag(parser: &mut Parser, word: &str) -> Option<bool> {
 }
 
 fn parse_privilege_change(parser: &mut Parser, is_grant: bool) -> ParserResult<Statement> {
-    let Some(target) = parse_privilege_target(parser, is_grant)? else {
-        return Ok(refuse_statement(parser, "this privilege or role membership"));
+    let keywords = parse_keywords(parser)?;
+    if let Some(group_names) = &keywords
+        && consume_words(parser, get_preposition(is_grant))
+    {
+        return parse_grantees(parser, |member_names| AccessStatement::ChangeMemberships {
+            is_grant,
+            group_names: group_names.clone(),
+            member_names,
+        });
+    }
+    let target = parse_privilege_target(parser, keywords, is_grant)?;
+    finish_privilege_change(parser, target, is_grant)
+}
+
+/// Parses what follows `ALTER DEFAULT PRIVILEGES`.
+fn parse_default_privileges(parser: &mut Parser) -> ParserResult<Statement> {
+    let (mut creator_names, mut schema_names) = (Vec::new(), Vec::new());
+    loop {
+        if creator_names.is_empty() && consume_any_words(parser, &["for role", "for user"]) {
+            creator_names = parser.parse_comma_separated(parse_name)?;
+        } else if schema_names.is_empty() && consume_words(parser, "in schema") {
+            schema_names = parser.parse_comma_separated(parse_name)?;
+        } else {
+            break;
+        }
+    }
+    let is_grant = consume_words(parser, "grant");
+    if !is_grant {
+        expect_words(parser, "revoke")?;
+    }
+    let keywords = parse_keywords(parser)?;
+    let privileges = if consume_words(parser, "on tables") {
+        select_privileges(
+            &keywords,
+            &Privilege::ALL.map(|known| (DefaultPrivilege::Table(known.0), known.1)),
+        )
+    } else if consume_words(parser, "on schemas") {
+        select_privileges(
+            &keywords,
+            &SCHEMA_PRIVILEGES.map(|known| (DefaultPrivilege::Schema(known.0), known.1)),
+        )
+    } else {
+        None
     };
-    expect_words(parser, if is_grant { "to" } else { "from" })?;
+    let target = privileges.map(|privileges| PrivilegeTarget::Defaults {
+        privileges,
+        creator_names,
+        schema_names,
+    });
+    finish_privilege_change(parser, target, is_grant)
+}
+
+/// Parses what follows `target`, which is `None` if rumordb lacks it.
+fn finish_privilege_change(
+    parser: &mut Parser,
+    target: Option<PrivilegeTarget>,
+    is_grant: bool,
+) -> ParserResult<Statement> {
+    let Some(target) = target else {
+        return Ok(refuse_statement(parser, "this privilege, grant option or kind of object"));
+    };
+    expect_words(parser, get_preposition(is_grant))?;
+    parse_grantees(parser, |role_names| {
+        AccessStatement::ChangePrivileges(PrivilegeChange { is_grant, target, role_names })
+    })
+}
+
+fn get_preposition(is_grant: bool) -> &'static str {
+    if is_grant { "to" } else { "from" }
+}
+
+/// Parses the roles and the options at the end of a `GRANT` or a `REVOKE`.
+fn parse_grantees(
+    parser: &mut Parser,
+    build_statement: impl FnOnce(Vec<String>) -> AccessStatement,
+) -> ParserResult<Statement> {
     let role_names = parser.parse_comma_separated(parse_name)?;
-    if consume_any_words(parser, &["with grant option", "granted by"]) {
-        return Ok(refuse_statement(parser, "WITH GRANT OPTION or GRANTED BY"));
+    if consume_any_words(parser, &["with grant option", "with admin option", "granted by"]) {
+        return Ok(refuse_statement(parser, "WITH GRANT OPTION, WITH ADMIN OPTION or GRANTED BY"));
     }
     // No privilege depends on another.
     consume_any_words(parser, &["cascade", "restrict"]);
-    let change = PrivilegeChange { is_grant, target, role_names };
-    Ok(Statement::Access(AccessStatement::ChangePrivileges(change)))
+    Ok(Statement::Access(build_statement(role_names)))
 }
 
-/// Parses `privileges ON objects`. Returns `None` if rumordb lacks one of them.
+/// Parses the names of privileges or roles. Returns `None` for `ALL`.
+fn parse_keywords(parser: &mut Parser) -> ParserResult<Option<Vec<String>>> {
+    let is_all = consume_any_words(parser, &["all privileges", "all"]);
+    (!is_all).then(|| parser.parse_comma_separated(parse_name)).transpose()
+}
+
+/// Parses `ON objects` after the privileges `keywords`. Returns `None` if rumordb lacks one of them.
 fn parse_privilege_target(
     parser: &mut Parser,
+    mut keywords: Option<Vec<String>>,
     is_grant: bool,
 ) -> ParserResult<Option<PrivilegeTarget>> {
-    let is_all = consume_any_words(parser, &["all privileges", "all"]);
-    let mut keywords = (!is_all).then(|| parser.parse_comma_separated(parse_name)).transpose()?;
     if !consume_words(parser, "on")
         || consume_any_words(parser, &["sequence", "function", "all sequences", "all functions"])
     {
@@ -170,9 +284,8 @@ fn parse_privilege_target(
     let table_privileges =
         select_privileges(&keywords, &Privilege::ALL.map(|known| (known.0, known.1)));
     Ok(if consume_words(parser, "schema") {
-        let known = [(SchemaPrivilege::Usage, "usage"), (SchemaPrivilege::Create, "create")];
         let names = parser.parse_comma_separated(parse_name)?;
-        select_privileges(&keywords, &known)
+        select_privileges(&keywords, &SCHEMA_PRIVILEGES)
             .map(|privileges| PrivilegeTarget::Schemas(privileges, names))
     } else if consume_words(parser, "database") {
         // Every role with `LOGIN` can connect.

@@ -44,7 +44,7 @@ impl ActivityReporter {
         settings: Arc<Settings>,
         connection_limit: Option<u32>,
     ) -> SqlResult<Self> {
-        let role = if let Principal::Role(_, role) = principal { Some(*role) } else { None };
+        let role = principal.get_role_id();
         let node_id = node.replication.get_network().get_node_id();
         let connection =
             node.connections.add_connection(node_id, role, address, settings, connection_limit)?;
@@ -147,9 +147,9 @@ impl Session {
     /// Returns whose connections and statements the session may see: a superuser those of all roles.
     pub(super) fn get_role_filter(&self) -> RoleFilter {
         let catalog = self.node.replication.get_storage().get_catalog();
-        let role = self.activity.connection.role;
-        role.filter(|_| !self.principal.is_superuser(catalog.get_access_control()))
-            .map_or(RoleFilter::All, RoleFilter::Only)
+        let (access, principal) = (catalog.get_access_control(), self.get_principal());
+        let role = principal.find_role(access).or(self.login_role.get_role_id());
+        role.filter(|_| !principal.is_superuser(access)).map_or(RoleFilter::All, RoleFilter::Only)
     }
 
     /// Sends `signal` to each process id in the column with `index` of `batches`, and replaces the

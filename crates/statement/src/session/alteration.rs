@@ -62,7 +62,9 @@ impl Session {
             ActionPlan::SetSchema(schema) => {
                 return self.rename_relation(table, schema, &table.sql_name.name);
             }
-            ActionPlan::SetOwner(name) => Alteration::SetOwner(self.resolve_new_owner(name)?),
+            ActionPlan::SetOwner(name) => {
+                Alteration::SetOwner(self.resolve_table_owner(table, name)?)
+            }
             ActionPlan::SetComment(column, text) => {
                 Alteration::SetComment(column.as_ref().map(find_id).transpose()?, text.clone())
             }

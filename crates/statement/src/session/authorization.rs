@@ -76,7 +76,9 @@ impl Session {
         for (table, _) in query.system_tables.iter().filter(|(table, _)| !table.is_public()) {
             let reads = query.relations.system_reads.iter().filter(|read| read.0 == *table);
             let mut readers = reads.map(|(_, reader)| reader);
-            for reader in [readers.next().unwrap_or(&self.principal)].into_iter().chain(readers) {
+            for reader in
+                [readers.next().unwrap_or(self.get_principal())].into_iter().chain(readers)
+            {
                 self.require_permission(
                     reader,
                     |access| reader.is_superuser(access),
@@ -94,7 +96,7 @@ impl Session {
 
     pub(super) fn has_privilege(&self, table: &CatalogTable, privilege: Privilege) -> bool {
         let catalog = self.node.replication.get_storage().get_catalog();
-        self.principal.has_privilege(catalog.get_access_control(), table, privilege)
+        self.get_principal().has_privilege(catalog.get_access_control(), table, privilege)
     }
 
     pub(super) fn require_privileges(
@@ -103,16 +105,16 @@ impl Session {
         privileges: &[Privilege],
     ) -> SqlResult<()> {
         self.require_schema_usage(table)?;
-        privileges
-            .iter()
-            .try_for_each(|&privilege| self.require_privilege_of(&self.principal, table, privilege))
+        privileges.iter().try_for_each(|&privilege| {
+            self.require_privilege_of(self.get_principal(), table, privilege)
+        })
     }
 
     pub(super) fn require_ownership(&self, table: &CatalogTable) -> SqlResult<()> {
         self.require_schema_usage(table)?;
         self.require_permission(
-            &self.principal,
-            |access| self.principal.is_owner(access, table),
+            self.get_principal(),
+            |access| self.get_principal().is_owner(access, table),
             |_| format!("must be owner of {} {}", table.get_kind(), table.name),
         )
     }
@@ -122,8 +124,9 @@ impl Session {
         (name, schema): (&str, SchemaId),
         privilege: SchemaPrivilege,
     ) -> SqlResult<()> {
-        let has_privilege =
-            |access: &AccessControl| self.principal.has_schema_privilege(access, schema, privilege);
+        let has_privilege = |access: &AccessControl| {
+            self.get_principal().has_schema_privilege(access, schema, privilege)
+        };
         // Only the transaction's catalog has the privileges on a schema that it has created.
         if let Some(catalog) = &self.scope.catalog
             && self.get_committed_catalog().find_schema(name) != Some(schema)
@@ -138,7 +141,7 @@ impl Session {
         {
             return Ok(());
         }
-        self.require_permission(&self.principal, has_privilege, |role| match privilege {
+        self.require_permission(self.get_principal(), has_privilege, |role| match privilege {
             SchemaPrivilege::Usage => {
                 format!("permission denied for schema {name}: role \"{role}\" lacks USAGE")
             }
@@ -151,23 +154,22 @@ impl Session {
 
     pub(super) fn require_database_privilege(&self, privilege: DatabasePrivilege) -> SqlResult<()> {
         let keyword = if privilege == DatabasePrivilege::Create { "CREATE" } else { "TEMPORARY" };
-        self.require_permission(&self.principal, |access| self.principal.has_database_privilege(access, privilege), |role| {
+        self.require_permission(self.get_principal(), |access| self.get_principal().has_database_privilege(access, privilege), |role| {
   format!("permission denied for database {DATABASE_NAME}: role \"{role}\" lacks {keyword}")
  })
     }
 
     pub(super) fn require_superuser(&self, action: &str) -> SqlResult<()> {
         self.require_permission(
-            &self.principal,
-            |access| self.principal.is_superuser(access),
+            self.get_principal(),
+            |access| self.get_principal().is_superuser(access),
             |_| format!("permission denied: only a superuser can {action}"),
         )
     }
 
     /// Returns the owner of what the session creates. For a superuser that is the role of the configuration.
     pub(super) fn get_creating_role(&self) -> Option<RoleId> {
-        let Principal::Role(_, role) = self.principal else { return None };
-        self.require_superuser("").is_err().then_some(role)
+        self.get_principal().get_role_id().filter(|_| self.require_superuser("").is_err())
     }
 
     pub(super) fn require_schema_usage(&self, table: &CatalogTable) -> SqlResult<()> {
@@ -202,16 +204,23 @@ impl Session {
     }
 
     /// Fails unless `is_permitted` holds, with the message that `format_message` builds from the name of `principal`.
-    fn require_permission(
+    pub(super) fn require_permission(
         &self,
         principal: &Principal,
         is_permitted: impl FnOnce(&AccessControl) -> bool,
         format_message: impl FnOnce(&str) -> String,
     ) -> SqlResult<()> {
-        let Principal::Role(name, _) = principal else { return Ok(()) };
-        if is_permitted(self.node.replication.get_storage().get_catalog().get_access_control()) {
+        let Principal::Role(name, _, login) = principal else { return Ok(()) };
+        let catalog = self.node.replication.get_storage().get_catalog();
+        if is_permitted(catalog.get_access_control()) {
             return Ok(());
         }
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format_message(name)))
+        let error = SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format_message(name));
+        Err(match login.is_some() && principal.find_role(catalog.get_access_control()).is_none() {
+            true => {
+                error.with_hint("The session may no longer act as that role. Run SET ROLE NONE.")
+            }
+            false => error,
+        })
     }
 }

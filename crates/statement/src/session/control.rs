@@ -10,6 +10,7 @@ use rumordb_sql::ResultColumn;
 use rumordb_transaction::{decode_token, encode_token};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value, VersionVector};
 
+use super::settings::{ROLE, SESSION_AUTHORIZATION};
 use super::transaction::ScopedSettings;
 use super::{Outcome, RowSource, Rows, Session, Settings};
 use crate::parser::ControlStatement;
@@ -91,6 +92,7 @@ impl Session {
             ControlStatement::DiscardAll => {
                 self.drop_temporary_relations(|_| true)?;
                 self.reset_settings();
+                self.set_role(None, false)?;
                 self.discard_client_state();
                 self.cursors = Default::default();
                 return Ok(Outcome::DiscardAll);
@@ -214,6 +216,11 @@ impl Session {
         if name == SESSION_TOKEN {
             return self.set_session_token(value.unwrap_or_default(), is_local);
         }
+        if name.eq_ignore_ascii_case(ROLE)
+            || name.eq_ignore_ascii_case(SESSION_AUTHORIZATION) && value.is_none()
+        {
+            return self.set_role(value, is_local);
+        }
         let was_read_only = self.get_settings().is_read_only();
         let mut settings = Settings::clone(self.get_settings());
         settings.set_value(name, value, &self.initial_settings)?;
@@ -234,11 +241,15 @@ impl Session {
         Ok(())
     }
 
+    /// As in PostgreSQL, the role stays.
     fn reset_settings(&mut self) {
         let mut settings = Settings::clone(&self.initial_settings);
         settings.keep_access_mode(self.get_settings().is_read_only());
+        settings.copy_role(self.get_settings());
         self.settings.current = Arc::new(settings);
-        self.settings.on_commit = self.initial_settings.clone();
+        let mut settings = Settings::clone(&self.initial_settings);
+        settings.copy_role(&self.settings.on_commit);
+        self.settings.on_commit = Arc::new(settings);
     }
 
     /// Joins the token `text` with the session's own, and makes the session a client of its own.

@@ -137,6 +137,7 @@ impl Session {
             table = self.get_relation(&table.name)?;
         }
         self.set_storage_parameters(&table, &options.parameters)?;
+        self.grant_table_defaults(&table)?;
         if options.persistence == Persistence::Transaction {
             self.scope.tables_to_drop.push(table.privilege_id);
         }

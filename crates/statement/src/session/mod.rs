@@ -2,6 +2,7 @@
 
 mod activity;
 mod alteration;
+mod audit;
 mod authorization;
 mod backup;
 mod bulk;
@@ -12,10 +13,12 @@ mod check;
 mod conflict_deletion;
 mod control;
 mod copy_update;
+mod current_role;
 mod cursor;
 mod cut;
 mod ddl;
 mod ddl_order;
+mod default_privileges;
 mod defaults;
 mod first_catalog;
 pub(crate) mod functions;
@@ -24,6 +27,7 @@ mod indexes;
 mod insert;
 mod key_list;
 mod materialized_views;
+mod memberships;
 mod memory;
 mod merge;
 mod missing_ddl;
@@ -113,7 +117,8 @@ type Arguments = Arc<Vec<Argument>>;
 /// One client's token, settings and open transaction.
 pub struct Session {
     node: Arc<Node>,
-    principal: Principal,
+    /// Checks of privileges use [`Self::get_principal`] instead.
+    login_role: Principal,
     activity: ActivityReporter,
     /// The identity by role and source address, unless the session has set a token.
     client: Option<ClientId>,
@@ -171,7 +176,7 @@ impl Session {
                 limit,
             )?,
             node,
-            principal,
+            login_role: principal,
             client,
             scoped_client: ScopedClient::new(client),
             token: Cut::default(),
@@ -197,6 +202,7 @@ impl Session {
             backup_layout: None,
             gateway_state: None,
         };
+        session.assume_default_role();
         session.apply_startup_parameters(parameters)?;
         session.scoped_client = ScopedClient::new(session.client);
         Ok(session)
@@ -230,7 +236,13 @@ impl Session {
             }
             let mutation_count = self.transaction.writes.get_mutation_count();
             let savepoint = matches!(plan.kind, PlanKind::Ddl(_)).then(|| self.create_savepoint());
-            match self.execute_plan(&plan, &arguments).await {
+            let result = self.execute_plan(&plan, &arguments).await;
+            if audit::is_audited(&plan.kind, &result) {
+                let error = result.as_ref().err().cloned();
+                Box::pin(self.audit_statement(plan.clone(), error.as_ref(), mutation_count))
+                    .await?;
+            }
+            match result {
                 Err(error) if retry.allows_write_restart(&error) => {
                     savepoint.inspect(|savepoint| self.restore_savepoint(savepoint));
                     Box::pin(self.prepare_write_restart(&error)).await;

@@ -292,7 +292,7 @@ impl Session {
             newest_catalog: self.node.replication.get_storage().get_catalog(),
             settings: self.get_settings().clone(),
             administrator: self.node.administrator.clone(),
-            principal: self.principal.clone(),
+            principal: self.get_principal().clone(),
             process_id: self.get_connection().process_id,
             store_id: self.node.store.as_ref().map(|store| store.get_id()),
             table_sizes: None,

@@ -2,9 +2,9 @@
 
 use itertools::Itertools;
 use rumordb_catalog::{
-    Alteration, CatalogChange, CatalogDump, DatabasePrivilege, GrantDump, IndexDefinition,
-    NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy, RoleDump, RoleId,
-    SchemaDump, SchemaPrivilege, TableDump,
+    Alteration, CatalogChange, CatalogDump, DatabasePrivilege, DefaultScope, GrantDump,
+    IndexDefinition, NewRelation, Permission, RelationDump, RetentionDump, RetentionPolicy,
+    RoleDump, RoleId, SchemaDump, SchemaPrivilege, TableDump,
 };
 use rumordb_types::{MutationBody, SqlError, SqlResult, SqlState};
 
@@ -61,6 +61,7 @@ impl Session {
             name,
             can_log_in,
             is_superuser,
+            is_noinherit,
             password_verifier,
             connection_limit,
             settings,
@@ -69,10 +70,11 @@ impl Session {
             let options = RoleOptions {
                 can_log_in: Some(can_log_in),
                 is_superuser: Some(is_superuser),
+                inherits: is_noinherit.then_some(false),
                 password: password_verifier.map(|verifier| verifier.0),
                 connection_limit: connection_limit.map(i64::from),
                 settings: settings.into_iter().map(|(name, value)| (name, Some(value))).collect(),
-                resets_all_settings: false,
+                ..RoleOptions::default()
             };
             self.change_access(&AccessStatement::CreateRole(name, options)).await?;
             tokio::task::yield_now().await;
@@ -80,6 +82,23 @@ impl Session {
         self.restore_owners_and_comments(dump.relations)?;
         let mut states: Vec<_> =
             dump.grants.into_iter().map(|grant| self.build_grant(grant)).try_collect()?;
+        // Concurrent grants may have left a cycle, which `GRANT` would refuse.
+        for (member, group) in dump.memberships {
+            let get_role = |name| self.get_role(self.snapshot.catalog.get_access_control(), name);
+            states.push((Permission::Membership(get_role(&member)?, get_role(&group)?), true));
+        }
+        for grant in dump.default_grants {
+            let schema =
+                grant.schema_name.map(|name| self.get_schema(&name, SchemaPrivilege::Usage));
+            let scope = DefaultScope {
+                creator: self.find_grantee(grant.creator_name)?,
+                schema: schema.transpose()?,
+            };
+            states.push((
+                Permission::Default(scope, self.find_grantee(grant.role_name)?, grant.privilege),
+                true,
+            ));
+        }
         for SchemaDump { name, grants } in dump.schema_grants {
             let schema = self.get_schema(&name, SchemaPrivilege::Ownership)?;
             states.extend(self.build_grants(

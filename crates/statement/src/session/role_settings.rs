@@ -44,7 +44,7 @@ pub(super) fn build_role_settings(
     user: String,
 ) -> SqlResult<Settings> {
     let mut settings = Settings::new(user);
-    if let Principal::Role(_, role) = principal {
+    if let Principal::Role(_, role, _) = principal {
         for (name, value) in access.get_attributes(*role).list_settings() {
             settings.set_role_default(name, value)?;
         }
@@ -54,6 +54,6 @@ pub(super) fn build_role_settings(
 
 /// Returns the number of connections that `principal` may have at this node, if that is limited.
 pub(super) fn find_connection_limit(access: &AccessControl, principal: &Principal) -> Option<u32> {
-    let Principal::Role(_, role) = principal else { return None };
+    let Principal::Role(_, role, _) = principal else { return None };
     access.get_attributes(*role).find_connection_limit().filter(|_| !principal.is_superuser(access))
 }

@@ -31,6 +31,18 @@ impl Session {
                 let role = access.allocate_role_id(name, generate_id());
                 changes.push(AccessChange::CreateRole { role, name: name.clone() });
                 changes.extend(self.build_option_changes(access, role, options).await?);
+                self.add_access_changes(std::mem::take(&mut changes))?;
+                let names = std::slice::from_ref(name);
+                for (groups, members) in
+                    [(&*options.group_names, names), (names, &options.member_names)]
+                {
+                    if !groups.is_empty() && !members.is_empty() {
+                        self.change_memberships(true, groups, members)?;
+                    }
+                }
+            }
+            AccessStatement::ChangeMemberships { is_grant, group_names, member_names } => {
+                self.change_memberships(*is_grant, group_names, member_names)?;
             }
             AccessStatement::AlterRole(name, options) => {
                 changes = self
@@ -55,7 +67,7 @@ impl Session {
     }
 
     /// Adds `changes` to the transaction. Its grants follow the revocations that the session token omits.
-    fn add_access_changes(&mut self, changes: Vec<AccessChange>) -> SqlResult<()> {
+    pub(super) fn add_access_changes(&mut self, changes: Vec<AccessChange>) -> SqlResult<()> {
         if changes.is_empty() {
             return Ok(());
         }
@@ -71,9 +83,16 @@ impl Session {
         options: &RoleOptions,
     ) -> SqlResult<Vec<AccessChange>> {
         let mut changes = build_attribute_changes(access, role, options)?;
+        // A new role inherits without a grant, and scripts name that option for each role.
         for (permission, option) in [
             (Permission::Login(role), options.can_log_in),
             (Permission::Superuser(role), options.is_superuser),
+            (
+                Permission::Inheritance(role),
+                options
+                    .inherits
+                    .filter(|&inherits| !inherits || access.find_role_name(role).is_some()),
+            ),
         ] {
             changes.extend(option.map(|is_granted| {
                 access.build_permission_change(permission, is_granted, generate_id())
@@ -142,6 +161,15 @@ impl Session {
                     |grantee, (), privilege| Permission::Database(grantee, privilege),
                 );
             }
+            PrivilegeTarget::Defaults { privileges, creator_names, schema_names } => {
+                let scopes = self.list_default_scopes(privileges, creator_names, schema_names)?;
+                return combine_permissions(
+                    grantees,
+                    &scopes,
+                    privileges,
+                    |grantee, scope, privilege| Permission::Default(scope, grantee, privilege),
+                );
+            }
             PrivilegeTarget::Schemas(privileges, names) => {
                 let schemas: Vec<_> = names
                     .iter()
@@ -192,15 +220,9 @@ impl Session {
         self.add_access_changes(changes)
     }
 
-    /// Returns the role `name` as an owner. Only a superuser may name another role than its own.
+    /// Returns the role `name` as an owner.
     pub(super) fn resolve_new_owner(&self, name: &str) -> SqlResult<Option<RoleId>> {
-        let user = self.get_settings().get_user();
-        let name = if CURRENT_ROLE_NAMES.contains(&name) { user } else { name };
-        if name != user {
-            self.require_superuser("make another role an owner")?;
-        }
-        let access = self.snapshot.catalog.get_access_control();
-        (name != &*self.node.administrator).then(|| self.get_role(access, name)).transpose()
+        self.resolve_own_role(name, "make it an owner")
     }
 
     pub(super) fn get_role(&self, access: &AccessControl, name: &str) -> SqlResult<RoleId> {
@@ -225,7 +247,7 @@ impl Session {
     }
 }
 
-fn combine_permissions<O: Copy, P: Copy>(
+pub(super) fn combine_permissions<O: Copy, P: Copy>(
     grantees: &[Option<RoleId>],
     objects: &[O],
     privileges: &[P],

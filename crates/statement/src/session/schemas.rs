@@ -2,8 +2,8 @@
 
 use itertools::Itertools;
 use rumordb_catalog::{
-    DatabasePrivilege, PUBLIC_SCHEMA, Permission, RelationName, RoleId, SchemaId, SchemaPrivilege,
-    TEMPORARY_SCHEMA_PREFIX,
+    AccessControl, CatalogTable, DatabasePrivilege, PUBLIC_SCHEMA, Permission, RelationName,
+    RoleId, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -13,6 +13,7 @@ use crate::parser::{Persistence, SchemaStatement};
 use crate::plan::{
     BUILTIN_SCHEMAS, TEMPORARY_SCHEMA_ALIAS, build_undefined_schema_error, refuse_features,
 };
+use crate::principal::Principal;
 
 impl Session {
     pub(super) async fn change_schemas(&mut self, statement: &SchemaStatement) -> SqlResult<()> {
@@ -21,12 +22,23 @@ impl Session {
                 let owner = owner_name
                     .as_ref()
                     .map_or(Ok(self.get_creating_role()), |name| self.resolve_new_owner(name))?;
-                let result = self.create_schema(name, owner);
+                // As in PostgreSQL, `AUTHORIZATION` selects whose default privileges apply.
+                let creator =
+                    if owner_name.is_some() { owner } else { self.get_principal().get_role_id() };
+                let result = self
+                    .create_schema(name, owner)
+                    .and_then(|()| self.grant_schema_defaults(name, creator));
                 self.skip_error(result, *if_not_exists, SqlState::DUPLICATE_SCHEMA).map(drop)
             }
             SchemaStatement::SetOwner { name, owner_name } => {
                 let schema = self.get_schema(name, SchemaPrivilege::Ownership)?;
-                self.set_schema_owner(schema, self.resolve_new_owner(owner_name)?)
+                let owner = self.resolve_new_owner(owner_name)?;
+                if owner != self.get_principal().get_role_id()
+                    || !self.is_direct_schema_owner(schema)
+                {
+                    self.require_database_privilege(DatabasePrivilege::Create)?;
+                }
+                self.set_schema_owner(schema, owner)
             }
             SchemaStatement::Drop { names, if_exists, is_cascading } => {
                 self.drop_schemas(names, *if_exists, *is_cascading).await
@@ -111,6 +123,41 @@ impl Session {
                 .map_err(|_| build_duplicate_schema_error(name)),
             None => Ok(()),
         })
+    }
+
+    fn is_direct_schema_owner(&self, schema: SchemaId) -> bool {
+        let permission = Permission::Schema(
+            self.get_principal().get_role_id(),
+            schema,
+            SchemaPrivilege::Ownership,
+        );
+        self.snapshot.catalog.get_access_control().has_permission(permission)
+    }
+
+    /// Returns the role `name` as the owner of `table`. It must be able to create the table, unless a superuser names it.
+    pub(super) fn resolve_table_owner(
+        &self,
+        table: &CatalogTable,
+        name: &str,
+    ) -> SqlResult<Option<RoleId>> {
+        let owner = self.resolve_new_owner(name)?;
+        let is_permitted = |access: &AccessControl| {
+            owner == table.owner
+                || table.is_temporary()
+                || self.get_principal().is_superuser(access)
+                || Principal::from_owner(access, owner).has_schema_privilege(
+                    access,
+                    table.schema_id,
+                    SchemaPrivilege::Create,
+                )
+        };
+        self.require_permission(self.get_principal(), is_permitted, |_| {
+            format!(
+                "permission denied for schema {}: the new owner lacks CREATE",
+                table.sql_name.schema
+            )
+        })?;
+        Ok(owner)
     }
 
     fn set_schema_owner(&mut self, schema: SchemaId, owner: Option<RoleId>) -> SqlResult<()> {

@@ -11,11 +11,12 @@ use super::Session;
 use crate::parser::parse_search_path;
 use crate::plan::{BUILTIN_SCHEMAS, NameScope, SearchPath, TEMPORARY_SCHEMA_ALIAS};
 
-/// The last search path, with the catalog and the setting that it was derived from.
+/// The last search path, with the catalog, the setting and the role that it was derived from.
 #[derive(Default)]
 pub(super) struct CachedSearchPath {
     catalog: Weak<Catalog>,
     setting: Option<String>,
+    user: String,
     search_path: Arc<SearchPath>,
 }
 
@@ -28,10 +29,14 @@ impl Session {
     /// Returns what names mean to the session in `catalog`.
     pub(super) fn build_name_scope(&mut self, catalog: Arc<Catalog>) -> NameScope {
         let (cached, setting) = (&self.cached_search_path, self.get_settings().get_search_path());
-        if cached.catalog.as_ptr() != Arc::as_ptr(&catalog) || cached.setting.as_deref() != setting
+        let user = self.get_settings().get_current_user();
+        if cached.catalog.as_ptr() != Arc::as_ptr(&catalog)
+            || cached.setting.as_deref() != setting
+            || cached.user != user
         {
             self.cached_search_path = CachedSearchPath {
                 catalog: Arc::downgrade(&catalog),
+                user: user.to_owned(),
                 setting: setting.map(str::to_owned),
                 search_path: self.derive_search_path(&catalog, setting).into(),
             };
@@ -44,14 +49,14 @@ impl Session {
         let names = setting
             .and_then(parse_search_path)
             .unwrap_or_else(|| vec!["$user".into(), PUBLIC_SCHEMA.into()]);
-        let user = self.get_settings().get_user();
+        let user = self.get_settings().get_current_user();
         let names =
             names.into_iter().map(|name| if name == "$user" { user.to_owned() } else { name });
         let access = catalog.get_access_control();
         // A dropped role still finds the public schemas, so that its errors name the missing privilege.
         let has_usage = |schema| {
             access.has_permission(Permission::Schema(None, schema, SchemaPrivilege::Usage))
-                || self.principal.has_schema_privilege(access, schema, SchemaPrivilege::Usage)
+                || self.get_principal().has_schema_privilege(access, schema, SchemaPrivilege::Usage)
         };
         let is_usable = |name: &String| {
             BUILTIN_SCHEMAS.contains(&name.as_str())

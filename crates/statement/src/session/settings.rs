@@ -14,6 +14,7 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use crate::limits::check_complexity;
 use crate::parser::parse_search_path;
+use crate::principal::Principal;
 
 const MAX_SEARCH_PATH_BYTES: usize = 10_000;
 const SERVER_VERSION: &str = concat!("15.0 (rumordb ", env!("CARGO_PKG_VERSION"), ")");
@@ -22,7 +23,10 @@ const MAX_MEMORY_PERCENT: &str = "rumordb.max_memory_percent";
 const MAX_STALENESS: &str = "rumordb.max_staleness";
 /// No cut is known to be more recent than 15 s, so a lower limit would fail queries without any fault.
 const MIN_STALENESS_LIMIT: Duration = Duration::from_secs(20);
-const SESSION_AUTHORIZATION: &str = "session_authorization";
+pub(super) const SESSION_AUTHORIZATION: &str = "session_authorization";
+pub(super) const ROLE: &str = "role";
+/// The value of [`ROLE`] for the role that has logged in.
+pub(super) const NO_ROLE: &str = "none";
 
 /// The values that a parameter accepts.
 #[derive(Clone, Copy)]
@@ -74,6 +78,7 @@ const DEFINITIONS: &[Definition] = &[
     ("max_identifier_length", "63", Domain::ReadOnly, false),
     ("max_index_keys", "32", Domain::ReadOnly, false),
     ("password_encryption", "scram-sha-256", Domain::Synonyms(&["scram-sha-256"]), false),
+    (ROLE, NO_ROLE, Domain::Text, false),
     // No table has a row security policy.
     ("row_security", "on", Domain::Boolean, false),
     ("rumordb.combiner", "on", Domain::Boolean, false),
@@ -109,15 +114,44 @@ const DURATION_UNITS: [(&str, u64); 5] =
 pub struct Settings {
     /// The values that have been set, by the name in [`DEFINITIONS`].
     values: BTreeMap<&'static str, String>,
+    /// The role that [`ROLE`] names, unless the session has the privileges of its login.
+    assumed_role: Option<Principal>,
 }
 
 impl Settings {
     /// Returns the defaults for a session of `user`.
     pub fn new(user: String) -> Self {
-        Self { values: BTreeMap::from([(SESSION_AUTHORIZATION, user)]) }
+        Self { values: BTreeMap::from([(SESSION_AUTHORIZATION, user)]), assumed_role: None }
     }
 
-    /// Returns the name of the session's role.
+    /// Returns the value of `current_user`.
+    pub(crate) fn get_current_user(&self) -> &str {
+        self.values
+            .get(ROLE)
+            .filter(|name| *name != NO_ROLE)
+            .map_or(self.get_user(), String::as_str)
+    }
+
+    /// Returns the role of `SET ROLE`, unless the session has the privileges of its login.
+    pub(super) fn get_assumed_role(&self) -> Option<&Principal> {
+        self.assumed_role.as_ref()
+    }
+
+    /// Sets [`ROLE`] to `name`, which stands for `assumed_role`.
+    pub(super) fn set_role(&mut self, name: &str, assumed_role: Option<Principal>) {
+        self.values.insert(ROLE, name.to_owned());
+        self.assumed_role = assumed_role;
+    }
+
+    /// Sets [`ROLE`] to its value in `other`.
+    pub(super) fn copy_role(&mut self, other: &Self) {
+        self.set_role(
+            other.values.get(ROLE).map_or(NO_ROLE, String::as_str),
+            other.assumed_role.clone(),
+        );
+    }
+
+    /// Returns the name of the role that has logged in.
     pub(crate) fn get_user(&self) -> &str {
         &self.values[SESSION_AUTHORIZATION]
     }

@@ -21,6 +21,7 @@ use super::rewrite::RewrittenTable;
 use super::staging::StagedGeneration;
 use super::stores::StoreScope;
 use super::{Session, Settings};
+use crate::audit_log::AuditRecord;
 use crate::parser::TransactionStatement;
 
 /// How long a commit with DDL waits until all reachable nodes see it.
@@ -63,6 +64,8 @@ pub(super) struct TransactionScope {
     pub store: StoreScope,
     /// The generations that its large writes have filled, also those of discarded statements.
     pub staged_generations: Vec<StagedGeneration>,
+    /// The records of its DDL, each with the index of its first mutation.
+    pub audit_records: Vec<(usize, AuditRecord)>,
     savepoints: Vec<(String, Arc<SessionSavepoint>)>,
 }
 
@@ -264,6 +267,7 @@ impl Session {
             cut_pin: _cut_pin,
             mut staged_generations,
             block,
+            audit_records,
             store: StoreScope { read_position, forwarded_read_cut },
             ..
         } = std::mem::take(&mut self.scope);
@@ -293,6 +297,10 @@ impl Session {
             Box::pin(self.commit_at_store(store, std::mem::take(mutations), read_position)).await?;
         } else if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
+            let is_audited = !audit_records.is_empty();
+            if is_audited {
+                Box::pin(self.audit_commit(audit_records)).await;
+            }
             self.prepare_client_commit(has_client_writes).await;
             let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };
             let mut request = commit
@@ -304,6 +312,9 @@ impl Session {
             }
             let receipt = self.commit_after_client_writes(request).await;
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());
+            if is_audited && let Err(error) = &receipt {
+                Box::pin(self.audit_commit_failure(error)).await;
+            }
             self.token = receipt?.token;
         }
         self.ddl_history.record_drops(dropped_names, catalog.as_deref());
@@ -382,6 +393,7 @@ impl Session {
         self.transaction.roll_back_to_savepoint(&savepoint.state, &mut self.read_set);
         let mutation_count = self.transaction.writes.get_mutation_count();
         scope.deleted_conflicts.retain(|_, index| *index < mutation_count);
+        scope.audit_records.retain(|(index, _)| *index < mutation_count);
         scope.rewritten_tables.retain(|rewritten| rewritten.mutation_index < mutation_count);
         scope.catalog = savepoint.catalog.clone();
         scope.catalog_base = Weak::new();

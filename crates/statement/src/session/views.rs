@@ -93,6 +93,9 @@ impl Session {
             }),
             privilege_id: replaced.as_ref().map(|replaced| replaced.privilege_id),
         })?;
+        if replaced.is_none() {
+            self.grant_table_defaults(&view)?;
+        }
         // The body of a function has more restrictions below a view. They must fail now, and not at every read.
         if !bound.relations.body_relations.is_empty() {
             let context = self.build_query_context();

@@ -73,7 +73,7 @@ pub struct ConnectionState {
     pub drain: CancellationToken,
     pub(crate) activity: Mutex<Activity>,
     pub(crate) role: Option<RoleId>,
-    address: IpAddr,
+    pub(crate) address: IpAddr,
     start_timestamp: i64,
 }
 

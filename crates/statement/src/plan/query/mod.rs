@@ -418,9 +418,10 @@ impl TableResolver for Resolver<'_> {
                 Ok(time.map_or_else(|| "-infinity".to_owned(), format_time))
             }
             ("current_setting", [setting]) => settings.get_value(setting),
-            ("current_user" | "current_role" | "session_user" | "user", []) => {
-                settings.get_value("session_authorization")
+            ("current_user" | "current_role" | "user", []) => {
+                Ok(settings.get_current_user().to_owned())
             }
+            ("session_user", []) => Ok(settings.get_user().to_owned()),
             ("pg_backend_pid", []) => Ok(self.context.process_id.to_string()),
             (changes::CURRENT_CUT_FUNCTION, [cut]) => Ok(cut.clone()),
             ("current_store", []) => {

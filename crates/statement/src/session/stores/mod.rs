@@ -91,7 +91,7 @@ impl Session {
     }
 
     fn is_store_role(&self) -> bool {
-        let Principal::Role(name, role) = &self.principal else { return false };
+        let Principal::Role(name, role, _) = &self.login_role else { return false };
         let permission = Permission::Database(Some(*role), DatabasePrivilege::Store);
         let get_catalog = || self.node.replication.get_storage().get_catalog();
         name.starts_with(ROLE_PREFIX)
@@ -102,7 +102,7 @@ impl Session {
     fn authenticate_store(&self) -> SqlResult<i32> {
         let catalog = self.node.replication.get_storage().get_catalog();
         let access = catalog.get_access_control();
-        if let Principal::Role(name, role) = &self.principal
+        if let Principal::Role(name, role, _) = &self.login_role
             && self.is_store_role()
             && access.find_role(name) == Some(*role)
             && access.has_permission(Permission::Login(*role))
@@ -127,7 +127,7 @@ impl Session {
             Request::Forward(batch) => {
                 let mut forwarder = match forwarder {
                     Some(forwarder) => forwarder,
-                    None => Forwarder::new(node.clone(), self.principal.clone(), store_id)?,
+                    None => Forwarder::new(node.clone(), self.login_role.clone(), store_id)?,
                 };
                 // A closed connection must not interrupt the commit.
                 let task = tokio::spawn(async move {

@@ -5,7 +5,12 @@
 //! - A permission is held only through a grant that has seen all its revocations.
 //! - A dropped role stays dropped. A later role of the same name has another id, and so none of its
 //!   permissions.
+//! - A grant that a new object has received from a default privilege is void if the default was revoked
+//!   concurrently.
 //! - Of the roles with one name, and of the passwords of one role, the highest id applies.
+
+mod defaults;
+mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use rumordb_types::{CommitId, TableId, VersionVector};
 
+pub use self::defaults::{DefaultPrivilege, DefaultScope};
 use super::{AttributeChange, RoleAttributes, SchemaId};
 
 /// As in PostgreSQL, every role has these until they are revoked.
@@ -81,6 +87,12 @@ pub enum Permission {
     Schema(Option<RoleId>, SchemaId, SchemaPrivilege),
     /// One role, or every role, has a privilege on the database.
     Database(Option<RoleId>, DatabasePrivilege),
+    /// The first role is a direct member of the second.
+    Membership(RoleId, RoleId),
+    /// The role has the privileges of the roles of which it is a member. That holds until it is revoked.
+    Inheritance(RoleId),
+    /// One role, or every role, receives a privilege on the objects that are created in a scope.
+    Default(DefaultScope, Option<RoleId>, DefaultPrivilege),
 }
 
 /// A SCRAM verifier in PostgreSQL's text form. `Debug` omits it.
@@ -119,6 +131,13 @@ pub enum AccessChange {
         role: RoleId,
         change: AttributeChange,
     },
+    /// The grant of `permission` on a new object, because of the default privilege `source`.
+    GrantByDefault {
+        permission: Permission,
+        source: Box<Permission>,
+        /// Those of both permissions.
+        seen_revocations: BTreeSet<ChangeId>,
+    },
 }
 
 /// One password of a role.
@@ -132,10 +151,13 @@ pub struct Password {
 #[derive(Clone, Debug, Default)]
 pub struct AccessControl {
     roles: OrdMap<String, BTreeSet<RoleId>>,
+    declared_names: OrdMap<RoleId, String>,
     dropped_roles: OrdSet<RoleId>,
     passwords: OrdMap<RoleId, BTreeMap<ChangeId, Password>>,
     attributes: OrdMap<RoleId, RoleAttributes>,
     permissions: OrdMap<Permission, PermissionHistory>,
+    /// The commits that each committed revocation of a default privilege has seen.
+    default_revocation_cuts: OrdMap<ChangeId, VersionVector>,
     permission_change_count: usize,
 }
 
@@ -150,6 +172,8 @@ struct PermissionHistory {
 struct Grant {
     seen_revocations: BTreeSet<ChangeId>,
     seen_commits: VersionVector,
+    /// The default privilege that has caused it, and its commit unless it is uncommitted.
+    source: Option<Box<(Permission, Option<CommitId>)>>,
 }
 
 impl PermissionHistory {
@@ -165,8 +189,14 @@ impl Permission {
     /// Returns the role that has it, unless that is every role.
     pub(super) fn find_grantee(self) -> Option<RoleId> {
         match self {
-            Self::Login(role) | Self::Superuser(role) => Some(role),
-            Self::Table(role, ..) | Self::Schema(role, ..) | Self::Database(role, _) => role,
+            Self::Login(role)
+            | Self::Superuser(role)
+            | Self::Membership(role, _)
+            | Self::Inheritance(role) => Some(role),
+            Self::Table(role, ..)
+            | Self::Schema(role, ..)
+            | Self::Database(role, _)
+            | Self::Default(_, role, _) => role,
         }
     }
 }
@@ -188,6 +218,7 @@ impl AccessChange {
         match *self {
             Self::Grant { permission, .. }
             | Self::GrantAfterCommits { permission, .. }
+            | Self::GrantByDefault { permission, .. }
             | Self::Revoke { permission, .. } => Some(permission),
             _ => None,
         }
@@ -214,7 +245,7 @@ impl AccessControl {
 
     /// Returns the name of `role`, unless it is dropped or has lost that name.
     pub fn find_role_name(&self, role: RoleId) -> Option<&str> {
-        self.list_roles().find(|known| known.1 == role).map(|(name, _)| name)
+        self.find_declared_name(role).filter(|name| self.find_role(name) == Some(role))
     }
 
     pub(super) fn is_role_dropped(&self, role: RoleId) -> bool {
@@ -223,7 +254,7 @@ impl AccessControl {
 
     /// Returns the name with which `role` was created.
     pub(super) fn find_declared_name(&self, role: RoleId) -> Option<&str> {
-        self.roles.iter().find(|(_, roles)| roles.contains(&role)).map(|(name, _)| name.as_str())
+        self.declared_names.get(&role).map(String::as_str)
     }
 
     /// Returns the verifier of the password of `role`, if it has one.
@@ -238,11 +269,12 @@ impl AccessControl {
 
     /// Returns whether `permission` is granted.
     pub fn has_permission(&self, permission: Permission) -> bool {
-        self.permissions
-            .get(&permission)
-            .map_or(DEFAULT_PERMISSIONS.contains(&permission), |history| {
-                history.grants.iter().any(|grant| history.has_seen_revocations(grant))
-            })
+        let Some(history) = self.permissions.get(&permission) else {
+            return DEFAULT_PERMISSIONS.contains(&permission)
+                || matches!(permission, Permission::Inheritance(_));
+        };
+        (history.grants.iter())
+            .any(|grant| history.has_seen_revocations(grant) && !self.is_source_revoked(grant))
     }
 
     /// Returns whether `permission` has a revocation that no grant has followed.
@@ -283,9 +315,15 @@ impl AccessControl {
         if !is_granted {
             return AccessChange::Revoke { permission, id };
         }
-        let history = self.permissions.get(&permission);
-        let seen_revocations = history.map(|history| history.revocations.keys().copied().collect());
-        AccessChange::Grant { permission, seen_revocations: seen_revocations.unwrap_or_default() }
+        AccessChange::Grant {
+            permission,
+            seen_revocations: self.list_revocations(permission).collect(),
+        }
+    }
+
+    fn list_revocations(&self, permission: Permission) -> impl Iterator<Item = ChangeId> {
+        let history = self.permissions.get(&permission).into_iter();
+        history.flat_map(|history| history.revocations.keys().copied())
     }
 
     /// Iterates over the changes that a concurrent one has replaced, each with the name of its role
@@ -302,17 +340,26 @@ impl AccessControl {
             let losers = self.get_attributes(role).list_lost_changes();
             losers.map(move |(id, attribute)| (id, name, attribute.format_statement()))
         });
-        roles.chain(attributes).chain(histories.flat_map(|(name, passwords)| {
-            let is_seen = |id| passwords.values().any(|other| other.replaced == Some(id));
-            let losers = passwords.keys().rev().skip(1).filter(move |&&id| !is_seen(id));
-            losers.map(move |&id| (id, name, "ALTER ROLE PASSWORD".to_owned()))
-        }))
+        roles.chain(attributes).chain(self.list_cyclic_memberships()).chain(histories.flat_map(
+            |(name, passwords)| {
+                let is_seen = |id| passwords.values().any(|other| other.replaced == Some(id));
+                let losers = passwords.keys().rev().skip(1).filter(move |&&id| !is_seen(id));
+                losers.map(move |&id| (id, name, "ALTER ROLE PASSWORD".to_owned()))
+            },
+        ))
     }
 
-    pub(super) fn apply_change(&mut self, change: AccessChange, commit: Option<CommitId>) {
+    /// Applies `change`, whose `commit` has seen the commits `seen`.
+    pub(super) fn apply_change(
+        &mut self,
+        change: AccessChange,
+        commit: Option<CommitId>,
+        seen: &VersionVector,
+    ) {
         self.permission_change_count += usize::from(change.find_permission().is_some());
         match change {
             AccessChange::CreateRole { role, name } => {
+                self.declared_names.insert(role, name.clone());
                 self.roles.entry(name).or_default().insert(role);
             }
             AccessChange::DropRole(role) => {
@@ -326,12 +373,20 @@ impl AccessControl {
             }
             AccessChange::Grant { permission, seen_revocations } => self.add_grant(
                 permission,
-                Grant { seen_revocations, seen_commits: VersionVector::default() },
+                Grant { seen_revocations, seen_commits: VersionVector::default(), source: None },
             ),
             AccessChange::GrantAfterCommits { permission, seen_revocations, seen_commits } => {
-                self.add_grant(permission, Grant { seen_revocations, seen_commits })
+                self.add_grant(permission, Grant { seen_revocations, seen_commits, source: None })
+            }
+            AccessChange::GrantByDefault { permission, source, seen_revocations } => {
+                let (seen_commits, source) =
+                    (VersionVector::default(), Some(Box::new((*source, commit))));
+                self.add_grant(permission, Grant { seen_revocations, seen_commits, source })
             }
             AccessChange::Revoke { permission, id } => {
+                if matches!(permission, Permission::Default(..)) && commit.is_some() {
+                    self.default_revocation_cuts.entry(id).or_insert_with(|| seen.clone());
+                }
                 self.permissions
                     .entry(permission)
                     .or_default()
@@ -396,7 +451,9 @@ mod tests {
 
     fn merge_changes<'a>(changes: impl IntoIterator<Item = &'a AccessChange>) -> AccessControl {
         let mut access = AccessControl::default();
-        changes.into_iter().for_each(|change| access.apply_change(change.clone(), None));
+        changes
+            .into_iter()
+            .for_each(|change| access.apply_change(change.clone(), None, &Default::default()));
         access
     }
 
