@@ -303,3 +303,21 @@ def test_store_continues_with_a_restored_cluster(start_cluster, add_store, tmp_p
     wait_for_rows(office, "SELECT sale_id FROM sales ORDER BY 1", [(1,), (2,)])
     wait_for_rows(till, "SELECT min(price) FROM local.items", [(3,)])
     assert capture_error(connect_as_store(restored, store), "SELECT 1").sqlstate == "42501"
+
+
+def test_store_writes_with_the_privileges_of_its_group(start_cluster, add_store):
+    cluster, store, office, till = start_shop(start_cluster, add_store)
+    cluster.run_statements(
+        "CREATE ROLE all_stores ROLE store_17",
+        "GRANT INSERT ON sales TO all_stores",
+        "REVOKE ALL ON sales FROM store_17, PUBLIC",
+    )
+    insert_sales(till, [1])
+    wait_until_complete(office)
+    store.set_links()
+    insert_sales(till, [2])
+    cluster.run_statements("REVOKE all_stores FROM store_17")
+    store.set_links(0)
+    wait_until_complete(office)
+    assert list_sale_ids(office) == [1]
+    assert fetch_rows(office, REJECTIONS) == [(17, "42501", False)]
