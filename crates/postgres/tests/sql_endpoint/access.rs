@@ -213,7 +213,10 @@ async fn login_needs_the_current_password_and_the_login_option() {
         ("DROP ROLE IF EXISTS absent; GRANT SELECT ON sales TO absent", "error 42704"),
         ("GRANT SELECT ON absent TO till", "error 42P01"),
         ("DROP ROLE rumordb\nCREATE ROLE public", "error 42939"),
-        ("ALTER ROLE till VALID UNTIL '2000-01-01'\nGRANT analyst TO till", "error 0A000"),
+        (
+            "ALTER ROLE till VALID UNTIL '2000-01-01'\nGRANT analyst TO till WITH ADMIN OPTION",
+            "error 0A000",
+        ),
         (
             "GRANT SELECT (id) ON sales TO till\nREVOKE CONNECT ON DATABASE rumordb FROM till",
             "error 0A000",
