@@ -161,6 +161,7 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
                 // A vector has a batch for each match of its keys.
                 tokio::task::coop::consume_budget().await;
             }
+            task.read_segments_ahead(&reader);
             time_slice.yield_if_expired().await;
         }
     }

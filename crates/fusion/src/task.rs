@@ -17,7 +17,9 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use crate::lookup::{CacheReader, LookupClient};
 use crate::partials::read_partial_aggregates;
 use crate::resources::spawn_task;
-use crate::scan::{Program, SegmentScan, ValueRange, split_into_segment_groups};
+use crate::scan::{
+    Program, ReadAhead, SegmentScan, ValueRange, VectorReader, split_into_segment_groups,
+};
 use crate::sharing::ScanSharing;
 use crate::sink::SinkProgram;
 use crate::specification::ScanSpecification;
@@ -34,6 +36,7 @@ pub(crate) struct ScanTask {
     /// The output of the segments that have partial aggregates, until a worker takes it.
     kept_batches: Mutex<Vec<RecordBatch>>,
     value_range: Option<ValueRange>,
+    read_ahead: Option<ReadAhead>,
     ready_segments: tokio::sync::Mutex<BoxStream<'static, SqlResult<Arc<SegmentScan>>>>,
     started_segments: Mutex<Vec<Weak<SegmentScan>>>,
 }
@@ -90,11 +93,13 @@ impl ScanTask {
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
             scans
         };
-        // The consumer of single rows may stop after the first segment group.
-        if !matches!(sink_program, SinkProgram::Projection(_)) && segment_groups.len() > 1 {
-            let scans = select_scans(segment_groups.concat());
-            cache.announce_scans(scans.iter().map(Arc::downgrade).collect());
+        // The consumer of single rows may stop after the first ones, and a subtask reads few segments.
+        let reads_all_rows = !matches!(sink_program, SinkProgram::Projection(_)) && range.is_none();
+        let all_scans = if reads_all_rows { segment_groups.concat() } else { Vec::new() };
+        if segment_groups.len() > 1 {
+            cache.announce_scans(all_scans.iter().map(Arc::downgrade).collect());
         }
+        let read_ahead = ReadAhead::for_scans(&all_scans);
         let (segment_group_sharing, is_remote_subtask) =
             (sharing.clone(), environment.is_remote_subtask());
         let ready_segments = stream::iter(segment_groups)
@@ -120,6 +125,7 @@ impl ScanTask {
             sharing,
             kept_batches: kept_batches.unwrap_or_default().into(),
             value_range: range,
+            read_ahead,
             scanning_workers: Default::default(),
             ready_segments: ready_segments.fuse().boxed().into(),
             started_segments: Mutex::default(),
@@ -136,6 +142,14 @@ impl ScanTask {
         match &self.sharing {
             Some(sharing) => sharing.claim_vectors(scan),
             None => (scan.claim_vectors(), self.value_range),
+        }
+    }
+
+    /// Starts to read the next segments from the device, in the columns that `reader` has read.
+    pub fn read_segments_ahead(&self, reader: &VectorReader) {
+        if let Some(read_ahead) = &self.read_ahead {
+            let started_count = self.started_segments.lock().len();
+            read_ahead.start_reads(reader, started_count);
         }
     }
 

@@ -147,6 +147,11 @@ impl PageCache {
             && self.indexes.weight() + byte_count <= capacity / 8 * max_eighths
     }
 
+    /// Unlike [`Self::find_entry`], this does not count as a use.
+    pub(crate) fn has_entry(&self, segment_id: u64, key: CacheKey) -> bool {
+        self.get_entries(key).contains_key(&(segment_id, key))
+    }
+
     pub(crate) fn find_entry<T: Cacheable>(
         &self,
         segment_id: u64,

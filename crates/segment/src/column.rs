@@ -11,7 +11,7 @@ use crate::footer::{ColumnDescriptor, Encoding, read_serialized_page};
 use crate::page::PageSource;
 use crate::physical::has_integer_values;
 use crate::statistics::StatisticsBuilder;
-use crate::vector_pages::VectorPages;
+use crate::vector_pages::{VectorPages, prefetch_uncached_groups};
 use crate::{
     ColumnCursor, ColumnStatistics, Dictionary, DictionaryCodes, OffsetFrame, VECTOR_SIZE,
 };
@@ -179,6 +179,11 @@ impl Column {
     /// few, their pages stay in the page cache.
     pub fn open_scan_cursor(&self, vector_count: usize) -> ColumnCursor {
         ColumnCursor::new(self.clone(), VectorPages::for_scan(self, vector_count))
+    }
+
+    /// Starts to read the packed pages of `vector_indices` from the device, except the cached ones.
+    pub fn prefetch_vectors(&self, vector_indices: Range<usize>) {
+        prefetch_uncached_groups(self, vector_indices);
     }
 
     /// Returns a hash of the locations and the checksums of all pages, which is equal in each process.

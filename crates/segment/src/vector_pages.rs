@@ -145,11 +145,31 @@ impl GroupReader {
 
     fn read_ahead(&mut self, column: &Column, vector_indices: Range<usize>) {
         let new_indices = vector_indices.start.max(self.read_ahead_end)..vector_indices.end;
-        let vectors = column.get_encoding().get_vectors().get(new_indices).unwrap_or_default();
-        if let Some((first, last)) = vectors.first().zip(vectors.last()) {
-            column.get_source().prefetch_pages(first.page, last.page);
-            self.read_ahead_end = vector_indices.end;
+        prefetch_vectors(column, new_indices);
+        self.read_ahead_end = self.read_ahead_end.max(vector_indices.end);
+    }
+}
+
+/// Starts to read those pages of `vector_indices` whose groups are not in the cache.
+pub fn prefetch_uncached_groups(column: &Column, vector_indices: Range<usize>) {
+    let (source, Range { start, end }) = (column.get_source(), vector_indices);
+    let Some(cache) = &source.cache else { return };
+    for group_index in start / VECTORS_PER_GROUP..end.div_ceil(VECTORS_PER_GROUP) {
+        let key = CacheKey::PageGroup { column_index: column.get_index(), group_index };
+        if !cache.has_entry(source.id, key) {
+            let group_start = group_index * VECTORS_PER_GROUP;
+            prefetch_vectors(
+                column,
+                start.max(group_start)..end.min(group_start + VECTORS_PER_GROUP),
+            );
         }
+    }
+}
+
+fn prefetch_vectors(column: &Column, vector_indices: Range<usize>) {
+    let vectors = column.get_encoding().get_vectors().get(vector_indices).unwrap_or_default();
+    if let Some((first, last)) = vectors.first().zip(vectors.last()) {
+        column.get_source().prefetch_pages(first.page, last.page);
     }
 }
 

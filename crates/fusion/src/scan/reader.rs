@@ -201,6 +201,11 @@ impl<'a> VectorReader<'a> {
         }
     }
 
+    /// Returns the indices of the stored columns of which it has read a page.
+    pub(super) fn list_read_columns(&self) -> Vec<usize> {
+        self.columns.iter().positions(|column| column.cursor.is_some()).collect()
+    }
+
     /// Returns the number of selected rows.
     pub fn get_row_count(&self) -> usize {
         self.selected_row_count

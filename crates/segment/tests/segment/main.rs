@@ -3,5 +3,6 @@
 mod corruption;
 mod encoding_choice;
 mod generator;
+mod read_ahead;
 mod round_trip;
 mod row_search;
