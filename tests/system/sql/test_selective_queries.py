@@ -163,8 +163,16 @@ def test_keys_of_a_small_input_restrict_the_scans_of_large_tables(start_cluster)
         "SELECT sale_id FROM sales WHERE customer_id IN (SELECT customer_id FROM customers WHERE email = 'email 9')",
         """SELECT email FROM customers c WHERE email IN ('email 5', 'email 7', 'email 150000')
            AND NOT EXISTS (SELECT FROM sales s WHERE s.customer_id = c.customer_id)""",
+        """SELECT email, (SELECT count(*) FROM sales s WHERE s.customer_id = c.customer_id)
+           FROM customers c WHERE email IN ('email 5', 'email 14728', 'email 150000')""",
+        """SELECT email, coupon, total FROM customers JOIN
+           (SELECT coupon, customer_id, sum(quantity) AS total FROM sales GROUP BY 1, 2) t USING (customer_id)
+           WHERE email = 'email 14728'""",
     ]
     other_queries = [
+        """SELECT email, total FROM customers c JOIN
+           (SELECT customer_id, count(*) AS total FROM sales GROUP BY ROLLUP (1)) t
+           ON c.customer_id = coalesce(t.customer_id, 7) WHERE email = 'email 7'""",
         "SELECT count(*), count(email) FROM sales s LEFT JOIN customers c ON s.customer_id = c.customer_id AND email = 'email 7'",
         "SELECT count(*) FROM sales FULL JOIN (SELECT * FROM customers WHERE email = 'email 7') c USING (customer_id)",
         "SELECT count(*) FROM sales WHERE customer_id NOT IN (SELECT customer_id FROM customers WHERE email = 'email 7')",

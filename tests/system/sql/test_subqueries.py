@@ -304,3 +304,24 @@ def test_limited_lateral_join_in_a_subquery_of_a_volatile_with_query(start_clust
                        ) l ON true ORDER BY 1 LIMIT 1) > 14)
                SELECT 1 FROM drawn WHERE draw < 0.5 UNION ALL SELECT 1 FROM drawn WHERE draw >= 0.5"""
     assert cluster.connect().execute(query).fetchall() == [(1,)]
+
+
+def test_row_in_a_subquery_differs_from_its_negation_only_by_null(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_statements(
+        "CREATE TABLE pairs (id int PRIMARY KEY, a int, b int)",
+        "INSERT INTO pairs VALUES (1, 1, 1), (2, 1, NULL), (3, 2, 2), (4, 3, 3)",
+        "CREATE TABLE known (id int PRIMARY KEY, a int, b int)",
+        "INSERT INTO known VALUES (1, 1, 1), (2, 1, 1), (3, 2, NULL)",
+    )
+    connection = cluster.connect()
+    is_known = "(a, b) IN (SELECT a, b FROM known)"
+    for condition, expected_ids in [
+        (is_known, [1]),
+        (f"id = 3 OR id < 3 AND {is_known}", [1, 3]),
+        (f"NOT (id > 0 AND {is_known})", [4]),
+        (f"({is_known}) IS NULL", [2, 3]),
+        ("(a, b) <> ALL (SELECT a, b FROM known)", [4]),
+    ]:
+        rows = fetch_rows(connection, f"SELECT id FROM pairs WHERE {condition} ORDER BY 1")
+        assert [row[0] for row in rows] == expected_ids, condition

@@ -118,8 +118,8 @@ fn find_key_column<'a>(key: &'a Expr, schema: &DFSchema) -> Option<&'a Column> {
     }
 }
 
-/// Returns the stored column that the output column `index` of `plan` repeats. Each row of `plan` has one of
-/// that scan, and does not depend on the others.
+/// Returns the stored column that the output column `index` of `plan` repeats. Each row of `plan` has a value
+/// of that column, and does not depend on the rows of the scan with other values.
 fn trace_column(plan: &LogicalPlan, index: usize) -> Option<ScanColumn<'_>> {
     use JoinType::*;
     let (input_index, column_index) = match plan {
@@ -138,6 +138,13 @@ fn trace_column(plan: &LogicalPlan, index: usize) -> Option<ScanColumn<'_>> {
             let (output, schema) =
                 (projection.expr[index].clone().unalias(), projection.input.schema());
             (0, schema.maybe_index_of_column(find_key_column(&output, schema)?)?)
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            // Grouping sets can have groups that span all values.
+            let key = aggregate.group_expr.get(index)?.try_as_col()?;
+            let has_sets =
+                aggregate.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
+            (0, aggregate.input.schema().maybe_index_of_column(key).filter(|_| !has_sets)?)
         }
         LogicalPlan::Join(join) => {
             let left_count = join.left.schema().fields().len();

@@ -62,8 +62,14 @@ async fn strategies_follow_statistics_and_settings() {
         (
             "SELECT id, (SELECT max(amount) FROM sales s WHERE s.k = i.k) FROM items i WHERE id < 9",
             AUTO,
+            " IN ",
+        ),
+        (
+            "SELECT id, (SELECT max(amount) FROM sales s WHERE s.k = i.k) FROM items i WHERE id < 200",
+            AUTO,
             "LeftSemi join",
         ),
+        ("SELECT id FROM sales WHERE (k, tag) IN (SELECT k, tag FROM returns)", AUTO, "Semi join"),
         (
             "WITH g AS (SELECT k, count(*) AS n FROM sales GROUP BY k) SELECT k FROM g WHERE n = (SELECT max(n) FROM g)",
             AUTO,

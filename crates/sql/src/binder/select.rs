@@ -21,6 +21,7 @@ use super::query::build_sort_key;
 use super::row_bound::has_at_most_one_row;
 use super::scope::{Relation, Scope};
 use super::set_function::{list_set_calls, reject_set_calls};
+use super::subquery::remove_null_tests;
 use super::typed::{SqlType, Typed};
 use super::volatile_keys::unify_volatile_keys;
 use super::window::reject_windows;
@@ -223,7 +224,7 @@ impl Binder<'_> {
         reject_aggregates(&predicate, clause)?;
         reject_windows(&predicate, clause)?;
         reject_set_calls(&predicate, clause)?;
-        Ok(predicate)
+        Ok(remove_null_tests(predicate))
     }
 
     fn bind_select_list(

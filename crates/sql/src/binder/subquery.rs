@@ -3,13 +3,13 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use datafusion::common::{Column, Result, Spans};
+use datafusion::common::{Column, Result, ScalarValue, Spans};
 use datafusion::functions_aggregate::expr_fn::{bool_or, first_value, max, min};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::utils::find_window_exprs;
 use datafusion::logical_expr::{
-    Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery,
-    binary_expr, lit,
+    BinaryExpr, Case, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType,
+    SortExpr, Subquery, binary_expr, lit,
 };
 use datafusion::sql::sqlparser::ast;
 use rumordb_types::SqlState;
@@ -46,6 +46,28 @@ pub(super) fn find_scalar_query(expression: &Expr) -> Option<&LogicalPlan> {
 
 pub(super) fn build_exists(plan: LogicalPlan, is_negated: bool) -> Expr {
     Expr::Exists(Exists::new(build_subquery(plan), is_negated))
+}
+
+/// Simplifies each `ANY (query)` in `predicate` for which NULL has the same effect as false, to the
+/// test for a match. That can become a semi-join, where the test for NULL compares all pairs of rows.
+#[recursive::recursive]
+pub(super) fn remove_null_tests(predicate: Expr) -> Expr {
+    let is_boolean = |result: &Expr, value| result == &lit(ScalarValue::Boolean(value));
+    match predicate {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            binary_expr(remove_null_tests(*left), op, remove_null_tests(*right))
+        }
+        Expr::Case(Case { expr: None, mut when_then_expr, else_expr: Some(otherwise) })
+            if is_boolean(&otherwise, Some(false))
+                && matches!(&when_then_expr[..], [(has_match, first), (_, second)]
+                    if matches!(**has_match, Expr::Exists(_))
+                        && is_boolean(first, Some(true))
+                        && is_boolean(second, None)) =>
+        {
+            *when_then_expr.swap_remove(0).0
+        }
+        other => other,
+    }
 }
 
 impl Binder<'_> {
@@ -203,8 +225,7 @@ impl Binder<'_> {
         } else {
             test_rows(|comparison| comparison)?
         };
-        let results =
-            vec![lit(!is_all), lit(datafusion::common::ScalarValue::Boolean(None)), lit(is_all)];
+        let results = vec![lit(!is_all), lit(ScalarValue::Boolean(None)), lit(is_all)];
         let result = build_case(vec![is_decided, test_rows(Expr::is_null)?], results, BOOLEAN);
         Ok(window_operands.into_iter().fold(result.expression, Expr::or))
     }
@@ -239,7 +260,7 @@ impl Binder<'_> {
         let (key, has_null) = summarize_query(|value| bool_or(value.is_null()))?;
         let conditions = vec![has_match, has_null.clone().is_null(), has_null.or(key.is_null())];
         let results = [Some(true), Some(false), None, Some(false)]
-            .map(|result| lit(datafusion::common::ScalarValue::Boolean(result)));
+            .map(|result| lit(ScalarValue::Boolean(result)));
         Ok(build_case(conditions, results.into(), BOOLEAN).expression)
     }
 }
