@@ -10,13 +10,14 @@ use std::ops::Range;
 
 use itertools::Either;
 use regex::{Regex, RegexBuilder};
-use regex_automata::hybrid::dfa::{Cache, DFA, OverlappingState};
+use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson::NFA;
 use regex_automata::nfa::thompson::pikevm::PikeVM;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
 use rumordb_types::{SqlError, SqlResult};
+use smallvec::SmallVec;
 
 use super::translation::build_syntax_error;
 
@@ -66,11 +67,19 @@ impl Matcher {
         self.regex.as_str()
     }
 
+    /// Returns the size of the automata of all parts.
+    pub(super) fn count_bytes(&self) -> usize {
+        self.root.count_bytes()
+    }
+
     /// Iterates over the matches in `text`. An empty one can directly follow another.
     pub(super) fn find_matches(&self, text: &str) -> impl Iterator<Item = Range<usize>> {
         let mut offset = Some(0);
         std::iter::from_fn(move || {
-            let start = self.regex.find_at(text, offset?)?.start();
+            let start = match self.root.automaton.get_nfa().is_always_start_anchored() {
+                true => offset.filter(|&offset| offset == 0)?,
+                false => self.regex.find_at(text, offset?)?.start(),
+            };
             let end = self.root.choose_end(text, start..text.len(), |_| true)?;
             offset = if start < end {
                 Some(end)
@@ -95,18 +104,47 @@ impl Matcher {
 }
 
 impl Part {
+    fn count_bytes(&self) -> usize {
+        let parts = match &self.structure {
+            Structure::Opaque => &[],
+            Structure::Group(_, part) | Structure::Iteration(part) | Structure::Optional(part) => {
+                std::slice::from_ref(&**part)
+            }
+            Structure::Concatenation(parts) => &parts[..],
+            Structure::Alternation(parts) => parts,
+        };
+        let own_size = self.automaton.get_nfa().memory_usage() + self.cache.borrow().memory_usage();
+        own_size + parts.iter().map(Self::count_bytes).sum::<usize>()
+    }
+
     /// Iterates in ascending order over the ends in `span` of the matches at its start.
     fn list_ends(&self, text: &str, span: Range<usize>) -> impl Iterator<Item = usize> {
         let input = Input::new(text).span(span).anchored(Anchored::Yes);
         if self.automaton.get_nfa().look_set_any().contains_word_unicode() && !text.is_ascii() {
             return Either::Left(self.list_ends_by_nfa(input).into_iter().rev());
         }
-        let mut state = OverlappingState::start();
+        const FAILURE_CAUSE: &str = "the text has no quit bytes, and cache resets have no limit";
+        let (automaton, mut cache) = (&self.automaton, self.cache.borrow_mut());
+        let mut state = automaton.start_state_forward(&mut cache, &input).expect(FAILURE_CAUSE);
+        let mut offsets = input.start()..input.end() + 1;
+        // The automaton reports a match when it has read the byte after it.
         Either::Right(std::iter::from_fn(move || {
-            self.automaton
-                .try_search_overlapping_fwd(&mut self.cache.borrow_mut(), &input, &mut state)
-                .expect("the text has no quit bytes, and cache resets have no limit");
-            state.get_match().map(|found| found.offset())
+            let (cache, mut current) = (&mut *cache, state);
+            for offset in offsets.by_ref() {
+                let next = match text.as_bytes().get(offset) {
+                    Some(&byte) => automaton.next_state(cache, current, byte),
+                    None => automaton.next_eoi_state(cache, current),
+                };
+                current = next.expect(FAILURE_CAUSE);
+                if current.is_match() {
+                    state = current;
+                    return Some(offset);
+                } else if current.is_dead() {
+                    break;
+                }
+            }
+            offsets = 0..0;
+            None
         }))
     }
 
@@ -140,7 +178,7 @@ impl Part {
     ) -> Option<usize> {
         let mut ends = self.list_ends(text, span);
         if self.is_greedy {
-            Vec::from_iter(ends).into_iter().rfind(is_valid)
+            SmallVec::<[_; 64]>::from_iter(ends).into_iter().rfind(is_valid)
         } else {
             ends.find(is_valid)
         }

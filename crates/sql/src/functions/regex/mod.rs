@@ -3,6 +3,7 @@
 mod matcher;
 mod translation;
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,13 @@ use rumordb_types::{SqlResult, Value};
 use self::matcher::Matcher;
 use super::builtin::declare_builtins;
 use super::result_size::ResultSize;
+
+/// The largest matcher that a thread keeps for its next batch, in bytes.
+const MAX_RETAINED_SIZE: usize = 256 << 10;
+
+thread_local! {
+    static LAST_MATCHER: Cell<Option<Box<Matcher>>> = const { Cell::new(None) };
+}
 
 declare_builtins! {
     translate_regex(Text, Text, Boolean) -> Text = Rows(|row| translation::translate_pattern(row.get_text(0), row.get_text(1), *row.get_value(2) == Value::Boolean(true)).map(Value::Text));
@@ -107,13 +115,16 @@ fn map_rows<'a, T>(
     patterns: &StringArray,
     compute: impl Fn(usize, &'a str, &Matcher) -> Option<T>,
 ) -> SqlResult<Vec<Option<T>>> {
-    let mut compiled = None::<Matcher>;
+    let mut compiled = LAST_MATCHER.take();
     let compute_row = |(row, (text, pattern)): (usize, (Option<&'a str>, Option<&str>))| {
         let Some((text, pattern)) = text.zip(pattern) else { return Ok(None) };
         let previous = compiled.take().filter(|matcher| matcher.get_pattern() == pattern);
-        Ok(compute(row, text, compiled.insert(previous.map_or_else(|| Matcher::new(pattern), Ok)?)))
+        let matcher = previous.map_or_else(|| Matcher::new(pattern).map(Box::new), Ok)?;
+        Ok(compute(row, text, compiled.insert(matcher)))
     };
-    texts.iter().zip(patterns).enumerate().map(compute_row).collect()
+    let results = texts.iter().zip(patterns).enumerate().map(compute_row).collect();
+    LAST_MATCHER.set(compiled.filter(|matcher| matcher.count_bytes() <= MAX_RETAINED_SIZE));
+    results
 }
 
 /// Returns the groups of the match at `span`, or that match if the pattern has none.
