@@ -19,13 +19,14 @@ use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan};
 use futures::{TryStreamExt, stream};
 use itertools::Either;
 use rumordb_sql::{
     MAX_UNRESERVED_SIZE, RowSlice, check_allocation, compute_in_slices, split_by_size, wrap_error,
 };
 
+use crate::substring_search::evaluate_like;
 use crate::yield_periodically;
 
 /// Constants of up to this size stay within [`MAX_UNRESERVED_SIZE`] in a batch of 8,192 rows.
@@ -39,6 +40,9 @@ pub fn evaluate_expression(
     expression: &Arc<dyn PhysicalExpr>,
     batch: &RecordBatch,
 ) -> Result<ArrayRef> {
+    if let Some(matches) = evaluate_like(expression.as_ref(), batch) {
+        return Ok(matches);
+    }
     let size = ValueSize::estimate_expression(expression, batch.schema_ref());
     let result = match size.is_growing() {
         true => compute_in_slices(&size.split_batch(batch), |slice| {
@@ -333,24 +337,7 @@ impl DisplayAs for SliceExec {
 }
 
 impl ExecutionPlan for SliceExec {
-    fn name(&self) -> &str {
-        Self::static_name()
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        self.input.properties()
-    }
-
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        vec![&self.input]
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
+    define_unary_plan_methods!();
 
     fn with_new_children(
         self: Arc<Self>,

@@ -6,6 +6,9 @@
 //! shares, so any task can run again elsewhere. A small output travels with the completion message
 //! instead, and a large one that the last stage reads is streamed.
 
+#[macro_use]
+mod unary_plan;
+
 mod admission;
 mod aggregate;
 mod batch;
@@ -37,6 +40,7 @@ mod sink;
 mod snapshot_cache;
 mod sort;
 mod spill_directory;
+mod substring_search;
 mod subtask;
 mod suspicion;
 mod task;

@@ -127,6 +127,8 @@ pub struct PartialAggregator {
     max_slot_count: u128,
     /// The group count at which the hash table is passed on.
     pub(crate) max_table_group_count: usize,
+    /// Whether the only key is an id, and all lower ids have rows. A window then grows without a limit.
+    pub(crate) has_dense_ids: bool,
     window: Option<DenseWindow>,
     /// Opening a window costs time per slot, so the slots of all windows are limited by the rows.
     slot_budget: u128,
@@ -145,6 +147,7 @@ impl PartialAggregator {
             key_count,
             max_slot_count: max_slot_count.into(),
             max_table_group_count: DEFAULT_TABLE_GROUP_COUNT,
+            has_dense_ids: false,
             window: None,
             slot_budget: INITIAL_SLOT_BUDGET,
             hashed_groups: HashedGroups::new(key_count, &functions),
@@ -224,7 +227,9 @@ impl PartialAggregator {
     /// Returns a window that covers `keys`, if one is affordable.
     fn prepare_window(&mut self, keys: &[GroupKey]) -> SqlResult<Option<&mut DenseWindow>> {
         let ranges: Vec<KeyRange> = keys.iter().map(KeyRange::from_key).collect();
-        if self.window.as_ref().is_some_and(|window| window.covers_ranges(&ranges)) {
+        if self.window.as_mut().is_some_and(|window| {
+            window.covers_ranges(&ranges) || self.has_dense_ids && window.try_extend_range(&ranges)
+        }) {
             return Ok(self.window.as_mut());
         }
         let slot_limit = self.slot_budget.min(self.max_slot_count);

@@ -176,6 +176,12 @@ impl Aggregator {
         &self.shared
     }
 
+    /// Announces that the only key consists of the ids of a [`crate::ValueInterner`] that has no other user.
+    /// They index an array, so the groups need neither a second hash table nor shards.
+    pub fn announce_dense_ids(&mut self) {
+        self.partial.has_dense_ids = true;
+    }
+
     /// See [`PartialAggregator::announce_rows`].
     pub fn announce_rows(&mut self, row_count: usize) {
         self.partial.announce_rows(row_count);
@@ -273,6 +279,9 @@ impl Aggregator {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashMap;
+
+    use arrow::array::Int64Array;
     use itertools::Itertools;
     use rumordb_segment::VECTOR_SIZE;
 
@@ -335,6 +344,42 @@ mod tests {
                 let (_, group_count) = count_output_groups(keys, factor, Merging::Complete);
                 assert_eq!(group_count, key_count, "factor {factor}, stride {stride}");
             }
+        }
+    }
+
+    #[test]
+    fn dense_ids_have_one_group_each_also_after_few_ids_or_a_null() {
+        const ID_COUNT: i64 = 200_000;
+        for (first_id_count, null_batch) in [(1000, None), (3, None), (1000, Some(150))] {
+            let shared = SharedGroups::new(1, vec![AggregateFunction::Count], Merging::Complete);
+            let (mut aggregator, mut expected) = (Aggregator::new(shared, 1 << 17), HashMap::new());
+            aggregator.announce_dense_ids();
+            for batch in 0..ID_COUNT / 1000 {
+                let end = if batch == 0 { first_id_count } else { 1000 * (batch + 1) };
+                let ids = (0..1000).chain(1000 * batch..end).filter(|&id| id < end).map(Some);
+                let ids =
+                    Int64Array::from_iter(ids.chain((null_batch == Some(batch)).then_some(None)));
+                ids.iter().for_each(|id| *expected.entry(id.map(i128::from)).or_insert(0) += 1);
+                let (row_count, ids) = (ids.len(), IntegerVector::from_array(&ids).unwrap());
+                let ones = IntegerVector::repeat_value(Some(1), row_count);
+                aggregator.announce_rows(row_count);
+                aggregator.add_rows(row_count, &[ids.into()], &[ones]).unwrap();
+            }
+            let is_one_array = first_id_count == 1000 && null_batch.is_none();
+            assert!(!is_one_array || aggregator.passed_count == 0);
+            aggregator.finish_input().unwrap();
+            aggregator.emit_shards();
+            while let Some(Groups { group_count, keys, results }) =
+                aggregator.take_groups().unwrap()
+            {
+                for row in 0..group_count {
+                    assert_eq!(
+                        results[0].get_value(row),
+                        expected.remove(&keys[0].values.get_value(row))
+                    );
+                }
+            }
+            assert!(expected.is_empty());
         }
     }
 

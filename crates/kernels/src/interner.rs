@@ -11,17 +11,23 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
-use hashbrown::{DefaultHashBuilder, HashTable};
-use rumordb_segment::gather_bytes;
+use hashbrown::DefaultHashBuilder;
+use rumordb_segment::{gather_bytes, prefetch_address};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use crate::loops::{gather_values, replace_unset_values, zip_values};
+use crate::long_values::LongValues;
+use crate::loops::{gather_values, pack_bits, replace_unset_values, zip_values};
+use crate::selection::list_set_bits;
 use crate::short_values::{LONG_WORD, ShortValues, pack_word, unpack_words};
 use crate::take::take_array;
 use crate::vector::IntegerVector;
 
 /// The words of more values than this do not fit in a core's cache.
 const MAX_UNPACKED_COUNT: usize = 1 << 16;
+/// More bytes than this do not either.
+const MAX_CACHED_SIZE: usize = 1 << 19;
+/// The rows between the dependent loads that are prefetched for a long value.
+const PREFETCH_ROW_COUNT: usize = 6;
 
 /// Assigns the ids 0, 1, ... to distinct values in the order of their first occurrence.
 #[derive(Debug)]
@@ -32,8 +38,8 @@ pub struct ValueInterner {
     /// The start of each id's value in `bytes`, and then their end.
     offsets: Vec<u64>,
     short_values: ShortValues,
-    /// The id of each other value, and the upper half of its hash.
-    long_ids: HashTable<(u32, u32)>,
+    long_values: LongValues,
+    max_long_size: usize,
     hasher: DefaultHashBuilder,
     /// The decoded values of a prefix of the ids.
     decoded_values: ArrayRef,
@@ -51,7 +57,8 @@ impl ValueInterner {
             bytes: Vec::new(),
             offsets: vec![0],
             short_values: ShortValues::default(),
-            long_ids: HashTable::new(),
+            long_values: LongValues::default(),
+            max_long_size: 0,
             hasher: DefaultHashBuilder::default(),
             decoded_values: new_empty_array(data_type),
         })
@@ -69,12 +76,20 @@ impl ValueInterner {
         if let Some(nulls) = &nulls {
             replace_unset_values(&mut words, nulls.inner(), NULL_WORD);
         }
-        let mut ids = vec![0; words.len()];
+        // The hashes of the remaining long values, which are listed when the first is reached.
+        let (mut ids, mut hashes) = (vec![0; words.len()], Vec::new().into_iter());
         for (row, (id, &word)) in ids.iter_mut().zip(&words).enumerate() {
             self.short_values.prefetch_words(&words[row..]);
             *id = match word {
                 NULL_WORD => 0,
-                LONG_WORD => self.intern_long_value(values.value(row)),
+                LONG_WORD => {
+                    if hashes.len() == 0 {
+                        hashes = self.hash_long_values(&values, &words).into_iter();
+                    }
+                    let id = self.intern_long_value(values.value(row), hashes.as_slice());
+                    hashes.next();
+                    id
+                }
                 _ => self.short_values.find_id(word).unwrap_or_else(|position| {
                     self.add_short_value(position, word, values.value(row))
                 }),
@@ -92,14 +107,39 @@ impl ValueInterner {
     }
 
     #[inline(never)]
-    fn intern_long_value(&mut self, value: &[u8]) -> u32 {
-        let Self { bytes, offsets, long_ids, hasher, .. } = self;
-        let hash = (hasher.hash_one(value) >> 32) as u32;
-        let is_equal = |&(id, other_hash): &_| {
-            other_hash == hash && get_slice(bytes, offsets, id as usize) == value
-        };
-        let entry = long_ids.entry(widen_hash(hash), is_equal, |&(_, hash)| widen_hash(hash));
-        entry.or_insert_with(|| (append_value(bytes, offsets, value), hash)).get().0
+    fn hash_long_values(&self, values: &BinaryArray, words: &[u128]) -> Vec<u32> {
+        let rows = list_set_bits(&pack_bits(words, |word| word == LONG_WORD));
+        rows.iter().map(|&row| self.hash_value(values.value(row as usize))).collect()
+    }
+
+    fn hash_value(&self, value: &[u8]) -> u32 {
+        (self.hasher.hash_one(value) >> 32) as u32
+    }
+
+    /// `hashes` are those of `value` and of the long values after it.
+    #[inline(never)]
+    fn intern_long_value(&mut self, value: &[u8], hashes: &[u32]) -> u32 {
+        if self.bytes.len() > MAX_CACHED_SIZE && hashes.len() > 3 * PREFETCH_ROW_COUNT {
+            let guess_id = |step| self.long_values.guess_id(hashes[step * PREFETCH_ROW_COUNT]);
+            self.long_values.prefetch_slot(hashes[3 * PREFETCH_ROW_COUNT]);
+            prefetch_address(self.offsets.as_ptr().wrapping_add(guess_id(2) as usize));
+            let start =
+                self.bytes.as_ptr().wrapping_add(self.offsets[guess_id(1) as usize] as usize);
+            prefetch_address(start);
+            prefetch_address(start.wrapping_add(value.len()));
+        }
+        self.find_long_value(value, hashes[0]).unwrap_or_else(|position| {
+            let id = append_value(&mut self.bytes, &mut self.offsets, value);
+            self.long_values.insert_id(position, hashes[0], id);
+            self.max_long_size = self.max_long_size.max(value.len());
+            id
+        })
+    }
+
+    #[inline(always)]
+    fn find_long_value(&self, value: &[u8], hash: u32) -> Result<u32, usize> {
+        let is_equal = |id| get_slice(&self.bytes, &self.offsets, id as usize) == value;
+        self.long_values.find_id(hash, is_equal)
     }
 
     /// Returns the id of each value of `array`, or `None` for NULL and for a value without one.
@@ -110,13 +150,7 @@ impl ValueInterner {
             if word != LONG_WORD {
                 return self.short_values.find_id(word).ok();
             }
-            let is_equal =
-                |&(id, _): &_| get_slice(&self.bytes, &self.offsets, id as usize) == value;
-            Some(
-                self.long_ids
-                    .find(widen_hash((self.hasher.hash_one(value) >> 32) as u32), is_equal)?
-                    .0,
-            )
+            self.find_long_value(value, self.hash_value(value)).ok()
         };
         Ok(self.convert_to_bytes(array)?.iter().map(find_id).collect())
     }
@@ -160,9 +194,14 @@ impl ValueInterner {
         Ok(take(&values, &UInt32Array::from_iter(indices), None)?)
     }
 
+    /// Returns the bytes of the longest value with more than 15, or 0.
+    pub fn get_max_long_size(&self) -> usize {
+        self.max_long_size
+    }
+
     /// Returns whether some value has more than 15 bytes.
-    pub fn has_long_values(&self) -> bool {
-        !self.long_ids.is_empty()
+    fn has_long_values(&self) -> bool {
+        !self.long_values.is_empty()
     }
 
     /// Returns the bytes of the value with `id`.
@@ -199,7 +238,7 @@ impl ValueInterner {
     pub fn get_byte_count(&self) -> usize {
         let value_byte_count = self.bytes.capacity() + size_of::<u64>() * self.offsets.capacity();
         value_byte_count
-            + self.long_ids.allocation_size()
+            + self.long_values.get_byte_count()
             + self.short_values.get_byte_count()
             + self.decoded_values.get_array_memory_size()
     }
@@ -226,11 +265,6 @@ fn append_value(bytes: &mut Vec<u8>, offsets: &mut Vec<u64>, value: &[u8]) -> u3
     bytes.extend_from_slice(value);
     offsets.push(bytes.len() as u64);
     offsets.len() as u32 - 2
-}
-
-/// The table uses both the lowest and the highest bits of a hash.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 fn get_slice<'a>(bytes: &'a [u8], offsets: &[u64], id: usize) -> &'a [u8] {

@@ -24,6 +24,7 @@ mod hash_index;
 mod interner;
 mod leading_rows;
 mod logic;
+mod long_values;
 mod loops;
 mod packing;
 mod representatives;

@@ -120,12 +120,16 @@ pub(crate) fn pack_word(bytes: &[u8], length: usize) -> u128 {
         }
         masks
     };
-    let Some(mask) = MASKS.get(length) else { return LONG_WORD };
+    let mask = MASKS[length.min(MAX_SHORT_LENGTH)];
     let word = match bytes.first_chunk() {
         Some(&chunk) => u128::from_le_bytes(chunk) & mask,
         None => bytes[..length].iter().rev().fold(0, |word, &byte| word << 8 | u128::from(byte)),
     };
-    word | (length as u128) << 120
+    std::hint::select_unpredictable(
+        length > MAX_SHORT_LENGTH,
+        LONG_WORD,
+        word | (length as u128) << 120,
+    )
 }
 
 /// Returns the values of `words`, none of which may be [`LONG_WORD`]. They must be fewer than 2^27.

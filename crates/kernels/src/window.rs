@@ -179,6 +179,22 @@ impl DenseWindow {
         })
     }
 
+    /// Raises the upper bound of an only key to that of `ranges`, if that covers them and moves no slot.
+    pub(crate) fn try_extend_range(&mut self, ranges: &[KeyRange]) -> bool {
+        let ([own], [other], 1) = (&mut self.layout.ranges[..], ranges, self.layout.copy_count)
+        else {
+            return false;
+        };
+        let is_extension = own.has_same_dictionary(other)
+            && !own.has_null
+            && !other.has_null
+            && other.bounds.min >= own.bounds.min;
+        if is_extension {
+            own.bounds = own.bounds.merge_bounds(other.bounds);
+        }
+        is_extension
+    }
+
     /// Returns whether a group has several slots.
     pub(crate) fn has_copies(&self) -> bool {
         self.layout.copy_count > 1

@@ -1,25 +1,27 @@
 //! Pages of byte strings.
 //!
 //! A page holds the packed lengths (zero for NULL, else the length plus one) and the concatenated
-//! values, compressed with zstd if that makes them shorter. Pages are small enough for point reads
+//! values, compressed if that makes them shorter. Pages are small enough for point reads
 //! and independent of vector boundaries, so a merge can copy them as stored.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use arrow::array::{Array, AsArray, BinaryArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
-use arrow::compute::{concat, interleave};
+use arrow::compute::concat;
 use rumordb_types::SqlResult;
-use rumordb_types::compression::{compress_frame, decompress_frame};
 
 use crate::bit_packing::{pack_frame, unpack_frame};
 use crate::footer::BytePage;
 use crate::page::{PageReader, PageSink};
-use crate::{VECTOR_SIZE, build_corruption_error, check_integrity};
+use crate::text_compression::{TextCompressor, decompress_values, has_symbol_table};
+use crate::{VECTOR_SIZE, check_integrity, gather_bytes};
 
 /// The total length of values at which a page ends.
 const TARGET_PAGE_LENGTH: usize = 64 << 10;
-const MIN_COMPRESSIBLE_LENGTH: usize = 128;
+/// The most bytes of earlier pages that a reader keeps.
+const MAX_RETAINED_SIZE: usize = 3 << 20;
 
 /// Splits a stream of byte strings into pages.
 #[derive(Default)]
@@ -27,7 +29,7 @@ pub struct BytePageWriter {
     pages: Vec<BytePage>,
     length_codes: Vec<u32>,
     values: Vec<u8>,
-    compressed_values: Vec<u8>,
+    compressor: TextCompressor,
 }
 
 impl BytePageWriter {
@@ -64,7 +66,9 @@ impl BytePageWriter {
             return Ok(());
         }
         let null_count = self.length_codes.iter().filter(|&&code| code == 0).count() as u16;
-        let payload = compress_values(&self.values, &mut self.compressed_values);
+        let payload = self
+            .compressor
+            .compress_values(&self.values, self.length_codes.len() - usize::from(null_count));
         let page = sink.write_page(|output| {
             pack_frame(&mut self.length_codes, output);
             output.extend_from_slice(payload);
@@ -81,32 +85,25 @@ impl BytePageWriter {
     }
 }
 
-/// Returns the compressed form of `values` if it saves an eighth, and else `values`.
-fn compress_values<'a>(values: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-    if values.len() < MIN_COMPRESSIBLE_LENGTH {
-        return values;
-    }
-    match compress_frame(values, &[], buffer) {
-        Ok(()) if buffer.len() < values.len() - values.len() / 8 => buffer,
-        _ => values,
-    }
-}
-
 /// Returns the rows of the page at `page_index`.
 pub fn get_page_rows(pages: &[BytePage], page_index: usize) -> Range<usize> {
     let start_row = page_index.checked_sub(1).map_or(0, |index| pages[index].end_row);
     start_row as usize..pages[page_index].end_row as usize
 }
 
-/// Reads rows from a list of pages, and keeps the last decoded page.
+/// Reads rows from a list of pages, and keeps the last decoded page. Once it has moved backward, as a scan
+/// does that filters some rows and then returns them, it keeps the pages since the target of its last such move.
 pub struct BytePageReader {
     pub page_reader: PageReader,
-    decoded_page: Option<(Range<usize>, BinaryArray)>,
+    /// The oldest is first.
+    decoded_pages: VecDeque<(Range<usize>, BinaryArray)>,
+    previous_row: usize,
+    max_retained_size: usize,
 }
 
 impl BytePageReader {
     pub fn new(page_reader: PageReader) -> Self {
-        Self { page_reader, decoded_page: None }
+        Self { page_reader, decoded_pages: VecDeque::new(), previous_row: 0, max_retained_size: 0 }
     }
 
     /// Returns `rows`, which must be rows of `pages`.
@@ -135,11 +132,12 @@ impl BytePageReader {
         while let Some(&first_row) = row_indices.first() {
             let (page_rows, values) = self.decode_page_of_row(pages, first_row as usize)?;
             let count = row_indices.partition_point(|&row| (row as usize) < page_rows.end);
-            let positions: Vec<_> = row_indices[..count]
-                .iter()
-                .map(|&row| (0, row as usize - page_rows.start))
-                .collect();
-            parts.push(interleave(&[values], &positions)?.as_binary().clone());
+            let indices =
+                Vec::from_iter(row_indices[..count].iter().map(|row| row - page_rows.start as u32));
+            let nulls = values.nulls().map(|nulls| {
+                BooleanBuffer::collect_bool(count, |at| nulls.is_valid(indices[at] as usize)).into()
+            });
+            parts.push(gather_bytes(values.values(), values.offsets(), &indices, nulls)?);
             row_indices = &row_indices[count..];
         }
         concatenate_parts(&parts)
@@ -156,16 +154,26 @@ impl BytePageReader {
         pages: &[BytePage],
         row_index: usize,
     ) -> SqlResult<&(Range<usize>, BinaryArray)> {
-        let decoded_page = match self.decoded_page.take() {
-            Some(page) if page.0.contains(&row_index) => page,
-            _ => {
-                let page_index = pages.partition_point(|page| page.end_row as usize <= row_index);
-                let rows = get_page_rows(pages, page_index);
-                let encoded = self.page_reader.read_page(pages[page_index].page)?;
-                (rows.clone(), decode_page(encoded, rows.len())?)
-            }
+        let decoded_pages = &mut self.decoded_pages;
+        if row_index < std::mem::replace(&mut self.previous_row, row_index) {
+            self.max_retained_size = MAX_RETAINED_SIZE;
+            decoded_pages.retain(|(rows, _)| row_index < rows.end);
+        }
+        if let Some(index) = decoded_pages.iter().rposition(|(rows, _)| rows.contains(&row_index)) {
+            return Ok(&decoded_pages[index]);
+        }
+        let mut size = 0;
+        let is_retained = |(_, values): &&(_, BinaryArray)| {
+            size += values.get_buffer_memory_size();
+            size <= self.max_retained_size
         };
-        Ok(self.decoded_page.insert(decoded_page))
+        let retained_count = decoded_pages.iter().rev().take_while(is_retained).count();
+        decoded_pages.drain(..decoded_pages.len() - retained_count);
+        let page_index = pages.partition_point(|page| page.end_row as usize <= row_index);
+        let rows = get_page_rows(pages, page_index);
+        let values = decode_page(self.page_reader.read_page(pages[page_index].page)?, rows.len())?;
+        decoded_pages.push_back((rows, values));
+        Ok(&decoded_pages[decoded_pages.len() - 1])
     }
 }
 
@@ -198,25 +206,33 @@ pub fn concatenate_parts(parts: &[BinaryArray]) -> SqlResult<BinaryArray> {
     Ok(concat(&parts)?.as_binary().clone())
 }
 
-/// Returns true if the page `encoded` is at least half full, so that a merge should keep it.
-pub fn is_page_worth_copying(mut encoded: &[u8], row_count: usize) -> SqlResult<bool> {
+/// Returns true if a merge should keep the page `encoded`. It must be at least half full. If its column
+/// `has_excluded_rows`, it must have no symbol table, in which parts of their values could remain on disk.
+pub fn is_page_worth_copying(
+    mut encoded: &[u8],
+    row_count: usize,
+    has_excluded_rows: bool,
+) -> SqlResult<bool> {
     let (_, total_length) = unpack_lengths(&mut encoded, row_count)?;
-    Ok(row_count >= VECTOR_SIZE / 2 || total_length >= TARGET_PAGE_LENGTH / 2)
+    let is_half_full = row_count >= VECTOR_SIZE / 2 || total_length >= TARGET_PAGE_LENGTH / 2;
+    Ok(is_half_full && !(has_excluded_rows && has_symbol_table(encoded, total_length)))
 }
 
 fn decode_page(mut encoded: &[u8], row_count: usize) -> SqlResult<BinaryArray> {
     let (length_codes, total_length) = unpack_lengths(&mut encoded, row_count)?;
     check_integrity(total_length <= i32::MAX as usize, "the values of a page are too long")?;
-    let values = if encoded.len() == total_length {
-        encoded.to_vec()
-    } else {
-        decompress_frame(encoded, &[], total_length).map_err(build_corruption_error)?
-    };
-    check_integrity(values.len() == total_length, "the values of a page are too short")?;
-    let lengths = length_codes.iter().map(|code| code.saturating_sub(1) as usize);
-    let validity = BooleanBuffer::collect_bool(row_count, |index| length_codes[index] > 0);
-    let nulls = Some(NullBuffer::new(validity)).filter(|nulls| nulls.null_count() > 0);
-    Ok(BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), values.into(), nulls)?)
+    let values = decompress_values(encoded, total_length)?;
+    let (mut offsets, mut end) = (vec![0; row_count + 1], 0);
+    for (offset, code) in offsets[1..].iter_mut().zip(&length_codes) {
+        end += code.saturating_sub(1) as i32;
+        *offset = end;
+    }
+    let nulls = length_codes.contains(&0).then(|| {
+        NullBuffer::new(BooleanBuffer::collect_bool(row_count, |index| length_codes[index] > 0))
+    });
+    // SAFETY: the offsets ascend from 0, because the sum of all lengths fits 31 bits.
+    let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
+    Ok(BinaryArray::try_new(offsets, values.into(), nulls)?)
 }
 
 fn unpack_lengths(input: &mut &[u8], row_count: usize) -> SqlResult<(Vec<u32>, usize)> {
@@ -224,4 +240,31 @@ fn unpack_lengths(input: &mut &[u8], row_count: usize) -> SqlResult<(Vec<u32>, u
     unpack_frame(input, &mut length_codes)?;
     let total_length = length_codes.iter().map(|code| code.saturating_sub(1) as usize).sum();
     Ok((length_codes, total_length))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn reader_keeps_earlier_pages_only_after_it_has_moved_backward() {
+        const ROW_COUNT: usize = 80 * VECTOR_SIZE;
+        let (mut writer, mut sink) = (BytePageWriter::default(), PageSink::new(None));
+        let expected =
+            BinaryArray::from_iter_values((0..ROW_COUNT).map(|row| format!("{row:015}")));
+        expected.iter().for_each(|value| writer.append_value(value, &mut sink).unwrap());
+        let pages = writer.finish_pages(&mut sink).unwrap();
+        let source = Arc::new(sink.into_source(None).unwrap());
+        let mut reader = BytePageReader::new(PageReader::new(&source));
+        let mut count_retained_pages = |page_indices: Range<usize>| {
+            let rows = page_indices.start * VECTOR_SIZE..page_indices.end * VECTOR_SIZE;
+            let actual = reader.read_rows(&pages, rows.clone()).unwrap();
+            assert_eq!(actual, expected.slice(rows.start, rows.len()));
+            reader.decoded_pages.len()
+        };
+        assert_eq!([0..4, 0..4, 4..8, 4..8].map(&mut count_retained_pages), [1, 4, 8, 4]);
+        assert!(count_retained_pages(8..80) <= MAX_RETAINED_SIZE / (19 * VECTOR_SIZE) + 1);
+    }
 }

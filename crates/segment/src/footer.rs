@@ -16,7 +16,8 @@ use crate::physical::is_stored_as_integer;
 use crate::{MAX_ROW_COUNT, SegmentSchema, VECTOR_SIZE, build_corruption_error, check_integrity};
 
 const MAGIC_NUMBER: u32 = u32::from_le_bytes(*b"RSEG");
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 differs only in that no page has a symbol table.
+const FORMAT_VERSION: u32 = 2;
 const TRAILER_LENGTH: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,8 +105,8 @@ impl Footer {
         let [length, checksum, version, magic_number] =
             std::array::from_fn(|index| u32::from_le_bytes(trailer.as_chunks().0[index]));
         check_integrity(magic_number == MAGIC_NUMBER, "it does not end with the magic number")?;
-        if version != FORMAT_VERSION {
-            let cause = format!("its format version is {version}, expected {FORMAT_VERSION}");
+        if !(1..=FORMAT_VERSION).contains(&version) {
+            let cause = format!("its format version is {version}, expected 1 to {FORMAT_VERSION}");
             return Err(build_corruption_error(cause));
         }
         let offset = trailer_offset.wrapping_sub(length.into());

@@ -53,8 +53,10 @@ pub fn gather_bytes<O: ArrowNativeType>(
             prefetch_address(offsets.as_ptr().wrapping_add(last.min(later as usize)));
         }
         let end = offsets[last.min(index as usize + 1)];
-        *start = offsets[last.min(index as usize)];
-        size = size.saturating_add(end.as_usize().wrapping_sub(start.as_usize()));
+        let first = offsets[last.min(index as usize)];
+        size = size.saturating_add(end.as_usize().wrapping_sub(first.as_usize()));
+        // NULL would be copied from the end of `bytes`, which takes the slower branch below.
+        *start = std::hint::select_unpredictable(first == end, O::default(), first);
         *offset = size as i32;
     }
     if size > i32::MAX as usize {

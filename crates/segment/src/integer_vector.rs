@@ -34,12 +34,49 @@ impl OffsetFrame {
     /// Returns the frame with the fewest offsets that has all `values`, and the offset of each.
     /// Returns `None` if there is no value, or if an offset needs over 32 bits.
     pub fn encode_values(values: &[i64]) -> Option<(Self, Vec<u32>)> {
-        let (base, maximum) = (!values.is_empty()).then(|| find_bounds(values))?;
-        let step = find_step(values, base, maximum.abs_diff(base));
-        let max_offset = u32::try_from(maximum.abs_diff(base) / step).ok()?;
+        let OffsetPacker { base, step, max_offset } = OffsetPacker::for_values(values);
+        let max_offset = u32::try_from(max_offset).ok().filter(|_| !values.is_empty())?;
         let mut offsets = vec![0; values.len()];
         compute_offset_halves(values, base, ExactDivisor::new(step), 0, &mut offsets);
         Some((Self { base, step, max_offset }, offsets))
+    }
+}
+
+/// Packs values as offsets of any width: value = `base` + offset * `step`.
+#[derive(Clone, Copy, Debug)]
+pub struct OffsetPacker {
+    /// The lowest value.
+    pub base: i64,
+    /// The greatest common divisor of the differences between the values.
+    pub step: u64,
+    /// The highest offset.
+    pub max_offset: u64,
+}
+
+impl OffsetPacker {
+    /// Returns the packer with the fewest offsets that has all `values`.
+    pub fn for_values(values: &[i64]) -> Self {
+        Self::for_bounds(values, if values.is_empty() { (0, 0) } else { find_bounds(values) })
+    }
+
+    fn for_bounds(values: &[i64], (base, maximum): (i64, i64)) -> Self {
+        let step = find_step(values, base, maximum.abs_diff(base));
+        Self { base, step, max_offset: maximum.abs_diff(base) / step }
+    }
+
+    /// Appends the lower 32 bits of the offsets of all `values`, and then any higher bits.
+    pub fn pack_offsets(&self, values: &[i64], output: &mut Vec<u8>) {
+        let (width, mut halves) = (compute_bit_width(self.max_offset), vec![0; values.len()]);
+        for shift in (0..width).step_by(32) {
+            compute_offset_halves(
+                values,
+                self.base,
+                ExactDivisor::new(self.step),
+                shift,
+                &mut halves,
+            );
+            pack_values(&halves, (width - shift).min(32), output);
+        }
     }
 }
 
@@ -60,22 +97,15 @@ pub fn encode_vector(
     if let Some(nulls) = nulls {
         fill_nulls(values, nulls, minimum);
     }
-    let step = find_step(values, minimum, maximum.abs_diff(minimum));
-    let max_offset = maximum.abs_diff(minimum) / step;
+    let packer @ OffsetPacker { step, max_offset, .. } =
+        OffsetPacker::for_bounds(values, (minimum, maximum));
     let vector =
         VectorDescriptor { page: PageLocation::default(), null_count, minimum, step, max_offset };
 
     if let Some(nulls) = nulls.filter(|_| vector.has_bitmap(values.len())) {
         output.extend_from_slice(&nulls.inner().sliced()[..values.len().div_ceil(8)]);
     }
-    let (low_width, high_width) = vector.get_widths();
-    let mut halves = vec![0; values.len()];
-    for (shift, width) in [(0, low_width), (32, high_width)] {
-        if width > 0 {
-            compute_offset_halves(values, minimum, ExactDivisor::new(step), shift, &mut halves);
-            pack_values(&halves, width, output);
-        }
-    }
+    packer.pack_offsets(values, output);
     vector
 }
 

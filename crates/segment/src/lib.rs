@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | repeated integers, texts, byte strings and UUIDs | bit-packed codes into a [`Dictionary`] sorted by key hash |
 //! | other integers, dates, times, floats and NUMERIC up to precision 18 | per vector, bit-packed multiples of a step above a base |
-//! | all others | zstd pages |
+//! | all others | pages that FSST or zstd compresses |
 //!
 //! The encoded form is a sequence of pages followed by a footer, which holds the location and the
 //! checksum of each page. An open [`Segment`] keeps only the footer in memory. Each page is
@@ -42,6 +42,7 @@ mod posting_lists;
 mod row_search;
 mod segment;
 mod statistics;
+mod text_compression;
 mod vector_pages;
 mod writer;
 
@@ -58,7 +59,7 @@ pub use dictionary_index::{DictionaryIndex, FingerprintBuilder, Fingerprints};
 pub use gather::{gather_bytes, gather_texts};
 pub use hash_list::{decode_hashes, encode_hashes};
 pub use hash_sort::{KeyEntries, sort_hashes};
-pub use integer_vector::OffsetFrame;
+pub use integer_vector::{OffsetFrame, OffsetPacker};
 pub use key_index::KeyMatch;
 pub use key_probe::KeyProbe;
 pub use posting_lists::PostingLists;

@@ -136,6 +136,11 @@ pub fn build_byte_array(column_type: ColumnType, values: BinaryArray) -> SqlResu
     let nulls = values.nulls().cloned();
     Ok(match column_type.to_arrow() {
         DataType::Binary => Arc::new(values),
+        DataType::Utf8 if values.value_data().is_ascii() => {
+            let (offsets, bytes, nulls) = values.into_parts();
+            // SAFETY: any range of ASCII is valid UTF-8.
+            Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
+        }
         DataType::Utf8 => {
             Arc::new(StringArray::try_from_binary(values).map_err(build_corruption_error)?)
         }

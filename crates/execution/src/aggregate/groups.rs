@@ -14,7 +14,7 @@ use rumordb_types::SqlResult;
 use super::program::{AggregateProgram, Phase};
 use crate::TaskEnvironment;
 use crate::batch::BatchEmitter;
-use crate::batch_size::RowSizes;
+use crate::batch_size::{RowSizes, SMALL_CONSTANT_SIZE};
 
 /// The share of the memory limit that the groups may use, as a divisor.
 const MEMORY_SHARE_DIVISOR: usize = 8;
@@ -45,7 +45,10 @@ impl GroupState {
             Phase::Intermediate | Phase::Final => (Merging::Complete, MAX_BYTE_COUNT),
         };
         let shared = SharedGroups::new(interners.len(), program.functions.clone(), merging);
-        let aggregator = Aggregator::new(shared, MAX_SLOT_COUNT);
+        let mut aggregator = Aggregator::new(shared, MAX_SLOT_COUNT);
+        if matches!(interners[..], [Some(_)]) {
+            aggregator.announce_dense_ids();
+        }
         let memory_share = environment.get_executor().options.memory_limit / MEMORY_SHARE_DIVISOR;
         let consumer = MemoryConsumer::new("groups of an aggregate").with_can_spill(true);
         let reservation = consumer.register(environment.get_memory_pool());
@@ -118,7 +121,9 @@ impl GroupState {
     fn split_into_batches(&self, groups: Groups) -> Vec<Groups> {
         let mut sizes = RowSizes::new(groups.group_count);
         for (key, interner) in groups.keys.iter().zip(&self.interners) {
-            if let Some(interner) = interner.as_ref().filter(|found| found.has_long_values()) {
+            if let Some(interner) =
+                interner.as_ref().filter(|found| found.get_max_long_size() > SMALL_CONSTANT_SIZE)
+            {
                 let ids = key.values.to_indices(0, 0);
                 sizes.add_column(ids.iter().map(|&id| interner.get_value_size(id)));
             }

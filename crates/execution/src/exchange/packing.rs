@@ -1,11 +1,9 @@
 //! The integer codes of the exchange's wire format.
 
-use rumordb_kernels::{find_extremes, map_values, zip_values};
-use rumordb_segment::{PackedValues, pack_values};
+use rumordb_kernels::{map_values, zip_values};
+use rumordb_segment::{OffsetPacker, PackedValues, compute_bit_width};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-/// The number of leading values from which a common divisor is guessed.
-const STEP_SAMPLE_SIZE: usize = 16;
 /// Packing pads to 64 bytes, so fewer values than this are written as varints.
 const MIN_PACKED_COUNT: usize = 32;
 
@@ -26,65 +24,14 @@ pub fn write_bytes(bytes: &[u8], output: &mut Vec<u8>) {
 
 /// Appends `values` as `base + offset * step`, with the offsets packed at the least bit width.
 pub fn write_integers(values: &[i64], output: &mut Vec<u8>) {
-    let (base, max) = find_extremes(values).unwrap_or_default();
-    let offsets = values.iter().map(|value| value.wrapping_sub(base) as u64);
-    let step = find_step(offsets.clone());
-    let bit_width = u64::BITS - (max.wrapping_sub(base) as u64 / step).leading_zeros();
+    let packer @ OffsetPacker { base, step, max_offset } = OffsetPacker::for_values(values);
     write_varint((base << 1 ^ base >> 63) as u64, output);
     write_varint(step, output);
-    write_varint(bit_width.into(), output);
-    let compute_offset = move |value: i64| value.wrapping_sub(base) as u64;
-    match (step, build_exact_division(step)) {
-        _ if bit_width == 0 => {}
-        (1, _) => pack_offsets(values, compute_offset, bit_width, output),
-        (_, divide) => {
-            pack_offsets(values, move |value| divide(compute_offset(value)), bit_width, output)
-        }
-    }
-}
-
-/// Returns a divisor of all `offsets`, such as the second that timestamps are multiples of.
-fn find_step(offsets: impl Iterator<Item = u64> + Clone) -> u64 {
-    let step = offsets.clone().take(STEP_SAMPLE_SIZE).fold(0, compute_greatest_common_divisor);
-    // A small step saves too few bits for two more passes.
-    if step >= 16 && offsets.map(build_exact_division(step)).fold(0, u64::max) <= u64::MAX / step {
-        step
-    } else {
-        1
-    }
-}
-
-/// Returns a function that divides a multiple of `divisor` with one multiplication by its inverse
-/// modulo 2^64. For any other value its result exceeds `u64::MAX / divisor`.
-fn build_exact_division(divisor: u64) -> impl Fn(u64) -> u64 + Copy {
-    let (shift, odd_part) = (divisor.trailing_zeros(), divisor >> divisor.trailing_zeros());
-    // Each step of Newton's method doubles the correct bits, of which there are three at first.
-    let refine =
-        |inverse: u64, _| inverse.wrapping_mul(2u64.wrapping_sub(odd_part.wrapping_mul(inverse)));
-    let inverse = (0..5).fold(odd_part, refine);
-    move |value| value.wrapping_mul(inverse).rotate_right(shift)
-}
-
-fn compute_greatest_common_divisor(mut left: u64, mut right: u64) -> u64 {
-    while right != 0 && left != 1 {
-        (left, right) = (right, left % right);
-    }
-    left
-}
-
-/// Packs the lower 32 bits of the offsets of all `values`, and then any higher bits.
-fn pack_offsets(
-    values: &[i64],
-    compute_offset: impl Fn(i64) -> u64 + Copy,
-    bit_width: u32,
-    output: &mut Vec<u8>,
-) {
-    if values.len() < MIN_PACKED_COUNT {
-        return values.iter().for_each(|&value| write_varint(compute_offset(value), output));
-    }
-    for shift in (0..bit_width).step_by(32) {
-        let limb = map_values(values, move |value| (compute_offset(value) >> shift) as u32);
-        pack_values(&limb, (bit_width - shift).min(32), output);
+    write_varint(compute_bit_width(max_offset).into(), output);
+    if values.len() >= MIN_PACKED_COUNT {
+        packer.pack_offsets(values, output);
+    } else if max_offset > 0 {
+        values.iter().for_each(|value| write_varint(value.abs_diff(base) / step, output));
     }
 }
 

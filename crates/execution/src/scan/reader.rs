@@ -36,6 +36,8 @@ pub struct SegmentReader<'a> {
     program: &'a ScanProgram,
     part: &'a SnapshotPart,
     filters: &'a SegmentFilters,
+    /// The number of vectors that all threads of the scan read from the segment.
+    vector_count: usize,
     /// By table column; opened on first use.
     cursors: Vec<Option<ColumnCursor>>,
     /// In the order of evaluation. The filters that cannot fail lead, the most selective first.
@@ -55,11 +57,12 @@ impl<'a> SegmentReader<'a> {
         program: &'a ScanProgram,
         part: &'a SnapshotPart,
         filters: &'a SegmentFilters,
+        vector_count: usize,
     ) -> Self {
         let cursors = program.table.columns.iter().map(|_| None).collect();
         let steps = (0..filters.0.len())
             .map(|filter_index| FilterStep { filter_index, ..FilterStep::default() });
-        Self { program, part, filters, cursors, steps: steps.collect() }
+        Self { program, part, filters, vector_count, cursors, steps: steps.collect() }
     }
 
     /// Returns the rows of the vectors with the ascending `vector_indices` that the snapshot includes.
@@ -171,7 +174,7 @@ impl<'a> SegmentReader<'a> {
         if self.cursors[column].is_none() {
             let stored_column =
                 self.part.segment.get_column(self.program.table.columns[column].id)?;
-            self.cursors[column] = Some(stored_column.open_cursor());
+            self.cursors[column] = Some(stored_column.open_scan_cursor(self.vector_count));
         }
         self.cursors[column].as_mut()
     }

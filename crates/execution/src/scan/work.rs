@@ -93,7 +93,8 @@ impl ScanWork {
         let arrange_filters = || async {
             SegmentFilters::new(&program.filters, &program.table, &part.segment, *row_count)
         };
-        SegmentReader::new(program, part, filters.get_or_init(arrange_filters).await)
+        let filters = filters.get_or_init(arrange_filters).await;
+        SegmentReader::new(program, part, filters, row_count / VECTOR_SIZE)
     }
 
     /// Makes `thread` claim its morsels in ascending order of `compute_priority`.

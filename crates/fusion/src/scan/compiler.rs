@@ -181,23 +181,26 @@ impl Compiler<'_> {
         position: Position,
     ) -> Result<Node> {
         let may_nest = position.depth < MAX_DEPTH;
-        let (kernel, parts) = match Kernel::match_expression(expression, self.schema)
-            .filter(|_| may_nest && matches!(encoding, Encoding::Integer(_)))
-        {
-            Some((kernel, parts)) => (Some(kernel), parts),
-            None => {
-                let parts = may_nest.then(|| {
-                    list_outermost_parts(expression, |part| self.is_operand(part, position))
-                });
-                let parts = parts.filter(|parts| parts.len() <= MAX_OPERAND_COUNT);
-                (
-                    None,
-                    parts.unwrap_or_else(|| {
-                        list_outermost_parts(expression, |part| part.try_as_col().is_some())
-                    }),
-                )
-            }
-        };
+        let (kernel, parts) =
+            match Kernel::match_expression(expression, self.schema).filter(|_| may_nest) {
+                Some((kernel, parts)) if matches!(encoding, Encoding::Integer(_)) => {
+                    (Some(kernel), parts)
+                }
+                // The kernel computes the only operand of an identity function, whose results are interned.
+                Some(_) => (None, vec![expression]),
+                None => {
+                    let parts = may_nest.then(|| {
+                        list_outermost_parts(expression, |part| self.is_operand(part, position))
+                    });
+                    let parts = parts.filter(|parts| parts.len() <= MAX_OPERAND_COUNT);
+                    (
+                        None,
+                        parts.unwrap_or_else(|| {
+                            list_outermost_parts(expression, |part| part.try_as_col().is_some())
+                        }),
+                    )
+                }
+            };
         let mut operands = Vec::new();
         for part in &parts {
             let encoding =

@@ -29,6 +29,14 @@ const QUERIES: &[(&str, &str)] = &[
         "SELECT count(*), max(quantity) FROM sales WHERE sold_at > TIMESTAMP '2000-01-01'",
         "combiner",
     ),
+    (
+        "SELECT round(price / (quantity + 20), 1), price / (quantity + 20) + cost, count(*) $ITEMS GROUP BY 1, 2",
+        "combiner",
+    ),
+    (
+        "SELECT CASE WHEN quantity <> 0 THEN round(price / quantity) END, count(*) $ITEMS GROUP BY 1",
+        "combiner",
+    ),
     ("SELECT store_id, count(DISTINCT item_id) FROM sales GROUP BY 1", "distinct values"),
     ("SELECT quantity, count(DISTINCT id) FROM sales GROUP BY 1", "distinct values"),
     ("SELECT code, count(DISTINCT id / 3 * 7 - 5000) FROM sales GROUP BY 1", "distinct values"),

@@ -84,7 +84,8 @@ impl ByteColumnEncoder {
         self.abandon_dictionary(sink)?;
         let mut statistics = column.read_statistics()?.clone();
         let included_count = count_included_rows(column.get_row_count(), excluded_rows) as u64;
-        if included_count < column.get_row_count() as u64 {
+        let has_excluded_rows = included_count < column.get_row_count() as u64;
+        if has_excluded_rows {
             // A bound may be the value of an excluded row, which must leave the disk with that row.
             statistics.bounds = None;
         }
@@ -103,7 +104,8 @@ impl ByteColumnEncoder {
                 continue;
             }
             let encoded = reader.page_reader.read_page(page.page)?;
-            if excluded_count == 0 && is_page_worth_copying(encoded, rows.len())? {
+            if excluded_count == 0 && is_page_worth_copying(encoded, rows.len(), has_excluded_rows)?
+            {
                 self.pages.copy_page(encoded, rows.len(), page.null_count, sink)?;
             } else {
                 let values = std::sync::Arc::new(reader.read_rows(pages, rows.clone())?);

@@ -299,3 +299,65 @@ fn take_columns(columns: &[ArrayRef], rows: &[u32]) -> Vec<ArrayRef> {
     let rows = UInt32Array::from(rows.to_vec());
     columns.iter().map(|column| take(column, &rows, None).unwrap()).collect()
 }
+
+fn check_texts(segment: &Segment, expected: &ArrayRef) {
+    let mut cursor = segment.get_column(ColumnId(0)).unwrap().open_cursor();
+    assert_eq!(&cursor.read_rows(0..expected.len()).unwrap(), expected);
+    let rows = Vec::from_iter((0..expected.len() as u32).step_by(7));
+    assert_eq!(
+        [cursor.take_rows(&rows).unwrap()],
+        *take_columns(std::slice::from_ref(expected), &rows)
+    );
+}
+
+const RARE_WORD_ROWS: std::ops::Range<u32> = 0..10_000;
+
+/// Returns a segment of 40,000 distinct sentences and some NULLs. Those of [`RARE_WORD_ROWS`] have `rare_word`.
+fn encode_sentences(rare_word: &str) -> (SegmentSchema, ArrayRef, bytes::Bytes) {
+    let random = &mut StdRng::seed_from_u64(1);
+    let words = Vec::from_iter((0..80).map(|_| format!("{:x}ä", random.random::<u16>())));
+    let generate_sentence = |row: u32| {
+        let mut sentence = Vec::from_iter((0..11).map(|_| &words.choose(random).unwrap()[..]));
+        sentence.extend(RARE_WORD_ROWS.contains(&row).then_some(rare_word));
+        (!row.is_multiple_of(11)).then(|| sentence.join(" "))
+    };
+    let texts: ArrayRef = Arc::new(StringArray::from_iter((0..40_000).map(generate_sentence)));
+    let schema =
+        SegmentSchema { columns: vec![(ColumnId(0), ColumnType::Text)], key_columns: Vec::new() };
+    let encoded = encode_columns(&schema, std::slice::from_ref(&texts));
+    (schema, texts, encoded)
+}
+
+#[test]
+fn merge_leaves_no_part_of_an_excluded_text_in_a_symbol_table() {
+    let (schema, texts, encoded) = encode_sentences("QQQQQQQQQQQQQQQQ");
+    let count_occurrences =
+        |bytes: &[u8]| bytes.windows(6).filter(|part| part == b"QQQQQQ").count();
+    // The last quarter of the pages has no such row, so only their symbol tables have the word.
+    assert!(count_occurrences(&encoded[encoded.len() / 4 * 3..]) > 0);
+    let source = Segment::open_bytes(encoded).unwrap();
+    check_texts(&source, &texts);
+    let mut writer = SegmentWriter::for_memory(schema);
+    writer.append_segments(&[(&source, Some(&RARE_WORD_ROWS.collect()))]).unwrap();
+    let merged = writer.finish_block().unwrap();
+    assert_eq!(count_occurrences(&merged), 0);
+    let start = RARE_WORD_ROWS.end as usize;
+    let expected = texts.slice(start, texts.len() - start);
+    let merged = Segment::open_bytes(merged).unwrap();
+    check_texts(&merged, &expected);
+}
+
+#[test]
+fn segment_of_version_1_opens_and_one_of_a_later_version_is_refused() {
+    let texts: [ArrayRef; 1] =
+        [Arc::new(StringArray::from_iter_values((0..5000).map(|row| format!("text {row}"))))];
+    let schema =
+        SegmentSchema { columns: vec![(ColumnId(0), ColumnType::Text)], key_columns: Vec::new() };
+    let open_with_version = |version| {
+        let mut encoded = encode_columns(&schema, &texts).to_vec();
+        encoded.last_chunk_mut::<8>().unwrap()[0] = version;
+        Segment::open_bytes(encoded.into())
+    };
+    check_texts(&open_with_version(1).unwrap(), &texts[0]);
+    assert!(open_with_version(3).unwrap_err().to_string().contains("format version is 3"));
+}
