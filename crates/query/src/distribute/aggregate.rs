@@ -339,7 +339,8 @@ impl Aggregation {
     }
 
     /// Returns whether each input row is already the state of a group: its keys, and then one operand for
-    /// each function, whose state is that of a single value.
+    /// each function, whose state is that of a single value. Without a key, a relay that merges no row would
+    /// return NULL in a column that cannot be NULL.
     fn has_state_rows(&self) -> Result<bool> {
         let (keys, fields) = (self.group_by.expr(), self.input_schema.fields());
         let is_column = |operand: &Arc<dyn PhysicalExpr>, index| {
@@ -347,6 +348,7 @@ impl Aggregation {
         };
         let mut has_states =
             self.group_by.is_single()
+                && !keys.is_empty()
                 && fields.len() == keys.len() + self.functions.len()
                 && self.filters.iter().all(Option::is_none)
                 && keys.iter().zip(fields).enumerate().all(|(index, ((key, name), field))| {
