@@ -112,6 +112,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [JSON, and functions in the language SQL](design/json-and-sql-functions.md)
 - [Materialized views](design/materialized-views.md)
 - [One aggregation operator, and the passes around it](design/aggregation-operator.md)
+- [Text scans and text keys, and where ad-hoc queries spend their time](design/text-scans.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)
 - [Slopes in the build, and corrections without a lock](design/slopes-in-the-build.md)
 - [Caches for two years of sales](design/large-tables.md)
