@@ -73,6 +73,7 @@ The table has shares of the `perf` samples of 12 nodes with 6e7 sales. The selec
 | A fused scan with few groups sends them without two further aggregate operators and a repartition. Sparse reads prefetch, and use cached pages for their ranges. Short queries review admission every 16 ms instead of 2. | Together, without writes: the mix takes 15.6 instead of 25 CPU ms a query, the selective kinds 13 instead of 20, and `category` 35 instead of 43 (one run each, at equal optimization; the older build had a backlog in two). They were not timed alone. |
 | A search below `ORDER BY ... LIMIT` keeps the vectors with matches, and copies no rows. | One store's latest 20 sales take 1.0 instead of 3.6 ns for each stored row, without an index. |
 | Each coordinator has its own relay in a group. | Not measured. By count, each of 18 fixed relays would make 7,500 calls a second and as many releases, on two cores. |
+| An index that searches have paid for is built at their priority. | Not timed. It had the lowest, so a cold node that its searches saturated gave the build about 2% of its time (computed from the weights). |
 
 We first planned a limit on the concurrent queries of one shape at the coordinator, so that a backlog waits without holding old cuts. The driver of the main query has only 24
 connections, so that limit would not have applied to the backlog which we had to explain.

@@ -15,12 +15,21 @@ const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// The memory of a build, with its result.
 const BYTES_PER_ROW: usize = 12;
 
+/// Lets a node build one index at a time for its searches.
+#[derive(Default)]
+struct BuildLock(tokio::sync::Mutex<()>);
+
 /// Builds the index of `column` if searches have examined its rows often enough.
+///
+/// The build has the priority of those searches. With a lower one, a node that they saturate would not get it.
 pub(super) fn index_searched_column(executor: &Arc<Executor>, column: &Column) {
     if column.claim_index_build() {
         let (weak_executor, column) = (Arc::downgrade(executor), column.clone());
-        executor.get_background_runtime().spawn(async move {
-            build_index(&weak_executor, &column, IndexReason::RepeatedSearches)
+        let lock = executor.get_node_state::<BuildLock>();
+        executor.get_short_query_runtime().spawn(async move {
+            let _guard = lock.0.lock().await;
+            let build = move || build_index(&weak_executor, &column, IndexReason::RepeatedSearches);
+            tokio::task::spawn_blocking(build).await
         });
     }
 }
