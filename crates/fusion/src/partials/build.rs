@@ -4,6 +4,7 @@
 //! price costs something for each segment.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -36,9 +37,9 @@ const MAX_UNMERGED_FACTOR: usize = 4;
 pub(super) const MAX_MEMBER_COUNT: usize = 16;
 /// Once this many final segments have been built with fewer others, they are built together.
 pub(super) const MIN_MERGED_COUNT: usize = MAX_MEMBER_COUNT / 2;
-/// A query that selects few of a partial aggregate's segments still tests all its groups. So segments are
-/// merged while they have at most this many groups, or a quarter more than the one with the most.
-const MAX_DISJOINT_GROUP_COUNT: usize = 4096;
+/// A query tests all groups of a partial aggregate, and a shift copies their sums. So segments are merged
+/// while they have at most this many groups, or a quarter more than the one with the most.
+const MAX_DISJOINT_GROUP_COUNT: usize = 1 << 16;
 /// A key is frequent if it has at least one in this many rows of the segment.
 const MAX_ROWS_PER_FREQUENT_ROW: usize = 1 << 17;
 /// The row count of a frequent key under [`PartialAggregates::Always`], so that small tables have others too.
@@ -47,6 +48,10 @@ const FORCED_FREQUENT_ROW_COUNT: u32 = 2;
 const MIN_SLOPE_SHARE: f64 = 1.0 / 64.0;
 /// The segments that are built at once take at most this share of the memory limit, as a divisor.
 const MEMORY_LIMIT_DIVISOR: usize = 3;
+
+/// Without slopes, each change of a price would search the segment. So a build waits for their memory.
+const MAX_MEMORY_RETRY_COUNT: usize = 20;
+const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The errors that say nothing about the segment.
 const TRANSIENT_STATES: [SqlState; 3] =
@@ -142,9 +147,14 @@ async fn build_partials(mut build: Build) -> SqlResult<Vec<MatchedPartial>> {
         final_parts.len().div_ceil(final_parts.len().div_ceil(MAX_MEMBER_COUNT).max(1));
     let (mut merges, mut open) = (Vec::new(), None::<BuiltSegments>);
     let all_parts = final_parts.into_iter().chain(other_parts).collect();
-    for mut segment_group in split_into_segment_groups(all_parts, environment.get_memory_pool()) {
-        segment_group.retain(|part| builder.accepts_segment(&part.segment));
-        let scans = SegmentScan::list_scans(program, segment_group);
+    let segment_groups = split_into_segment_groups(all_parts, environment.get_memory_pool());
+    let segment_groups = segment_groups
+        .into_iter()
+        .map(|parts| SegmentScan::list_scans(program, parts))
+        .collect_vec();
+    blocks.announce_scans(segment_groups.iter().flatten().map(Arc::downgrade).collect());
+    for mut scans in segment_groups {
+        scans.retain(|scan| builder.accepts_segment(&scan.segment));
         let scans =
             prepare_segment_group(blocks.clone(), clients.clone(), None, scans, false).await?;
         let start_scan = |scan| spawn_task(Arc::clone(&builder).build_segment(scan));
@@ -243,11 +253,20 @@ impl Builder {
         };
         let reservation =
             reserve_memory(environment.get_memory_pool(), "groups of a fused scan", 0)?;
-        let key_column = (compiled.affine_output)
-            .and_then(|output| {
-                scan.segment.get_column(compiled.dimensions[output.dimension].key_column)
-            })
-            .filter(|_| reservation.try_resize(SLOPE_BYTES_PER_ROW * row_count).is_ok());
+        let mut key_column = (compiled.affine_output).and_then(|output| {
+            scan.segment.get_column(compiled.dimensions[output.dimension].key_column)
+        });
+        let (slope_size, mut retry_count) = (SLOPE_BYTES_PER_ROW * row_count, 0);
+        while key_column.is_some() && reservation.try_resize(slope_size).is_err() {
+            if retry_count == MAX_MEMORY_RETRY_COUNT
+                || slope_size > get_memory_limit(environment.get_memory_pool()) / 2
+            {
+                key_column = None;
+            } else {
+                retry_count += 1;
+                tokio::time::sleep(MEMORY_RETRY_DELAY).await;
+            }
+        }
         let min_row_count = match (self.covers_all_keys, self.is_forced()) {
             (true, _) => 1,
             (false, true) => FORCED_FREQUENT_ROW_COUNT,

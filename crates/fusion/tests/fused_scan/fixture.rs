@@ -161,9 +161,9 @@ impl Fixture {
         self.executors.iter().map(|executor| count_partial_aggregates(executor)).collect()
     }
 
-    /// Describes the partial aggregates of all nodes.
-    pub fn summarize_partial_aggregates(&self) -> Vec<PartialSummary> {
-        self.executors.iter().flat_map(|executor| summarize_partial_aggregates(executor)).collect()
+    /// Describes the partial aggregates of each node.
+    pub fn summarize_partial_aggregates(&self) -> Vec<Vec<PartialSummary>> {
+        self.executors.iter().map(|executor| summarize_partial_aggregates(executor)).collect()
     }
 
     /// Returns whether the dimension cache or a view of any node has interned `text`.

@@ -227,7 +227,7 @@ async fn prices_of_rare_items_soon_read_no_sales_and_stay_exact_beside_other_cha
             break;
         }
     }
-    let summaries = fixture.summarize_partial_aggregates();
+    let summaries = fixture.summarize_partial_aggregates().concat();
     assert!(summaries.iter().any(|summary| summary.uses_file && summary.member_count >= 8));
     for step in 0..12 {
         cuts.push(fixture.runner.read_plan.cut.clone());
@@ -240,6 +240,48 @@ async fn prices_of_rare_items_soon_read_no_sales_and_stay_exact_beside_other_cha
             compare_with_scan(&fixture, MAIN_QUERY).await;
             compare_with_scan(&fixture, &build_query(QUERIES[[1, 2, 4, 7][step % 4]], 2)).await;
         }
+    }
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_segments_are_merged_and_a_rewritten_member_changes_no_answer() {
+    let mut fixture = start_with_segments(3, Some(SMALL_SEGMENT_ROW_COUNT)).await;
+    let partition = fixture.runner.read_plan.layout.partitions[0].id;
+    fixture.runner.partition = Some(partition);
+    fixture.runner.read_plan.replicas[partition.0 as usize].truncate(1);
+    let node_index = usize::from(fixture.runner.read_plan.replicas[partition.0 as usize][0].0);
+    let count_merged_segments = |fixture: &Fixture| -> usize {
+        let summaries = fixture.summarize_partial_aggregates().remove(node_index);
+        summaries.iter().map(|summary| summary.member_count).filter(|&count| count >= 8).sum()
+    };
+    let mut random = StdRng::seed_from_u64(1);
+    let mut commit_and_compare = async |fixture: &mut Fixture, sales| {
+        let prices = build_prices(fixture, &[1, 7], &mut random);
+        let mutations = vec![build_mutation(fixture, "sales", sales), prices];
+        let token = fixture.cluster.commit_visibly(mutations).await;
+        fixture.runner.read_plan.cut.join(&token);
+        compare_with_scan(fixture, MAIN_QUERY).await;
+    };
+    wait_until_served(&fixture, MAIN_QUERY).await;
+    let (loaded_count, sales) = (count_merged_segments(&fixture), generate_tables(1500).remove(0));
+    // Each commit gives the partition about one final segment.
+    for step in 0.. {
+        assert!(step < 100, "the new segments have not been merged");
+        let build_insert = |(row, id): (&Vec<Value>, i64)| Operation::Insert {
+            row: [Value::Integer(id)].into_iter().chain(row[1..].iter().cloned()).collect(),
+        };
+        let inserts = sales.rows.iter().zip(SALE_COUNT + step * 1500..).map(build_insert);
+        commit_and_compare(&mut fixture, inserts.collect()).await;
+        if count_merged_segments(&fixture) >= loaded_count + 8 {
+            break;
+        }
+    }
+    // Compaction rewrites a segment that has lost a quarter of its rows, and a snapshot omits an empty one.
+    for first_id in (0..4000).step_by(250) {
+        let build_delete = |id| Operation::Delete { key: vec![Value::Integer(id)] };
+        commit_and_compare(&mut fixture, (first_id..first_id + 250).map(build_delete).collect())
+            .await;
     }
     fixture.cluster.shutdown().await;
 }

@@ -1,6 +1,7 @@
 //! Gives the segments of a task their lookup tables from the node's blocks, at the query's cut.
 
 use std::cell::LazyCell;
+use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -77,6 +78,8 @@ struct LookupPlan<'a> {
     scans: Vec<(&'a Arc<SegmentScan>, KeyColumn)>,
     /// The columns of those of `scans` that have no block yet.
     new_columns: Vec<KeyColumn>,
+    /// Whether any block had the columns of the lookup.
+    has_sources: bool,
 }
 
 /// The blocks that a query has built. Their values are those at its cut or at one of the label.
@@ -97,6 +100,13 @@ impl LookupPlan<'_> {
     fn is_large(&self) -> bool {
         let key_counts = self.new_columns.iter().map(KeyColumn::estimate_key_count);
         !self.lookup.is_selective && key_counts.sum::<usize>() > MAX_TEMPORARY_KEY_COUNT
+    }
+
+    /// Drops the blocks of other segments than those of `scans`. A refresh has to copy each changed block
+    /// that a task still shares, so one that waits for the owners must not hold all of them.
+    fn release_other_blocks(&mut self) {
+        let ids: HashSet<_> = self.scans.iter().map(|(_, column)| column.get_block_id()).collect();
+        self.contents.blocks.retain(|id, _| ids.contains(id));
     }
 
     /// Returns those of the ascending `hashes` that a visible row of a segment without a block may have.
@@ -320,9 +330,15 @@ impl CacheReader {
         plans.filter_ok(|plan| !plan.scans.is_empty()).try_collect()
     }
 
-    async fn execute_plans(&self, plans: Vec<LookupPlan<'_>>) -> SqlResult<bool> {
-        let is_cut_recent = self.is_cut_recent();
-        let builds = try_join_all(plans.iter().map(|plan| self.build_blocks(plan)).collect_vec());
+    async fn execute_plans(&self, mut plans: Vec<LookupPlan<'_>>) -> SqlResult<bool> {
+        let (is_cut_recent, mut assemblies) = (self.is_cut_recent(), Vec::new());
+        for plan in &mut plans {
+            assemblies.push(self.start_assembly(plan).await?);
+            plan.release_other_blocks();
+        }
+        let builds = plans.iter().zip(assemblies);
+        let builds = builds.map(|(plan, assembly)| self.build_blocks(plan, assembly));
+        let builds = try_join_all(builds.collect_vec());
         let (response, new_blocks) = join(self.fetch_changes(&plans), builds).await;
         let (response, mut is_complete) = (response?, true);
         for (mut plan, NewBlocks { mut blocks, is_kept }) in plans.into_iter().zip(new_blocks?) {
@@ -392,7 +408,7 @@ impl CacheReader {
             }
             scans.push((scan, column));
         }
-        Ok(LookupPlan { lookup, contents, scans, new_columns })
+        Ok(LookupPlan { lookup, contents, scans, new_columns, has_sources })
     }
 
     /// Returns the label of the blocks of `plan`, unless they are all at the query's cut.
@@ -415,15 +431,23 @@ impl CacheReader {
         self.caller.gather_shared_changes(request).await.map(Some)
     }
 
-    async fn build_blocks(&self, plan: &LookupPlan<'_>) -> SqlResult<NewBlocks> {
+    /// Returns `None` if `plan` needs no new block.
+    async fn start_assembly(&self, plan: &LookupPlan<'_>) -> SqlResult<Option<Assembly>> {
         if plan.new_columns.is_empty() {
-            return Ok(NewBlocks::default());
+            return Ok(None);
         }
-        let (CachedLookup { dimension, columns, .. }, pool) =
-            (plan.lookup, self.environment.get_memory_pool());
-        let assembly =
-            Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool).await?;
-        let is_first = !plan.contents.has_any_block(columns) && !plan.lookup.is_selective;
+        let (columns, pool) = (&plan.lookup.columns, self.environment.get_memory_pool());
+        Assembly::start_assembly(&plan.new_columns, columns, &plan.contents, pool).await.map(Some)
+    }
+
+    async fn build_blocks(
+        &self,
+        plan: &LookupPlan<'_>,
+        assembly: Option<Assembly>,
+    ) -> SqlResult<NewBlocks> {
+        let Some(assembly) = assembly else { return Ok(NewBlocks::default()) };
+        let CachedLookup { dimension, columns, .. } = plan.lookup;
+        let is_first = !plan.has_sources && !plan.lookup.is_selective;
         let is_kept = is_first || plan.is_large();
         let wave_count = assembly.get_wave_count();
         let fetch_block = |hashes: ScalarBuffer<u64>| async move {
