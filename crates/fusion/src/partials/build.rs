@@ -46,6 +46,9 @@ const MAX_ROWS_PER_FREQUENT_ROW: usize = 1 << 17;
 const FORCED_FREQUENT_ROW_COUNT: u32 = 2;
 /// A small segment has more keys for each row, so it may fill at least this share of the capacity for slopes.
 const MIN_SLOPE_SHARE: f64 = 1.0 / 64.0;
+/// With a slope file, the slopes get only this part of their capacity, as a divisor. A page there costs
+/// little more, and a small view survives a shortage of memory, in which its queries would scan instead.
+const FILE_CAPACITY_DIVISOR: usize = 8;
 /// The segments that are built at once take at most this share of the memory limit, as a divisor.
 const MEMORY_LIMIT_DIVISOR: usize = 3;
 
@@ -192,9 +195,10 @@ impl Builder {
         let storage = executor.get_replication().get_storage();
         let slope_file = (compiled.affine_output)
             .and_then(|_| view.open_slope_file(storage, build.total_row_count));
+        let capacity_divisor = if slope_file.is_some() { FILE_CAPACITY_DIVISOR } else { 1 };
         Ok(Self {
             label: Arc::new(Label { cut, known_rows }),
-            slope_capacity: cache.compute_slope_capacity(view),
+            slope_capacity: cache.compute_slope_capacity(view) / capacity_divisor,
             covers_all_keys: view.needs_all_slopes() && slope_file.is_some(),
             slope_file,
             compiled,
