@@ -358,6 +358,8 @@ impl Aggregation {
             has_states = has_states
                 && ["sum", "min", "max"].contains(&function.fun().name())
                 && !function.is_distinct()
+                // Without keys, a relay that has no rows returns a state of NULLs.
+                && (!keys.is_empty() || fields[index].is_nullable())
                 && matches!(&function.expressions()[..], [operand] if is_column(operand, index))
                 && matches!(&function.state_fields()?[..],
                     [state] if state.data_type() == fields[index].data_type());
