@@ -117,6 +117,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Slopes in the build, and corrections without a lock](design/slopes-in-the-build.md)
 - [Caches for two years of sales](design/large-tables.md)
 - [Dimension blocks beyond the memory](design/spilled-blocks.md)
+- [The first execution over two years of sales](design/first-execution.md)
 
 ### Tools and operation
 
