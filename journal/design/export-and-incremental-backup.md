@@ -40,3 +40,13 @@ is one ordinary query, sent as Arrow, which the command encodes on several threa
 | `rumordb export --table sales` | 3.0 s | 9.5 s | 11.4 s |
 
 The coordinator's link is the limit: the stream has about 42 bytes a row, so 1 Gbit/s carries 3e6 rows a second (computed, not measured). For a whole large table, a backup is faster.
+
+## Object storage
+
+The client is the `object_store` crate that DataFusion already uses. Its feature `aws` would add a second cryptography library, so the build selects `aws-base` and `ring`. Without credentials the crate asks the
+instance metadata service by itself, and on any other machine the user would wait for a timeout and read an error about an unknown address. So the command first checks that the environment names a source.
+
+Downloading to a temporary directory would have been less code, but needs a local disk of the size of the data. Instead the existing readers see an object as a file, through a shared cache of 2 MiB blocks. Each
+request names the object's ETag, so the two passes of a load read the same bytes. The rate against a remote bucket has not been measured.
+
+Concurrent SeaweedFS servers in separate network namespaces answered with status 500, which first looked like a fault of the client. They had joined each other through Unix sockets in `/tmp`.

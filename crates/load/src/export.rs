@@ -41,7 +41,7 @@ pub struct ExportOptions {
     /// Query whose result is exported
     #[arg(long, group = "source", value_name = "SQL")]
     query: Option<String>,
-    /// New or empty directory that receives the files
+    /// New or empty directory or s3://BUCKET/PATH that receives the files
     destination: PathBuf,
     /// Number of files that are written at the same time [default: one per core, at most 8]
     #[arg(long, value_name = "COUNT")]

@@ -16,7 +16,7 @@ pub struct LoadOptions {
     /// Existing table that receives the rows
     #[arg(long)]
     pub table: String,
-    /// Parquet or CSV files, or directories of them, whose columns are matched by name. A directory NAME=VALUE supplies a column. CSV may be compressed with gzip
+    /// Parquet or CSV files, or directories of them, local or s3://BUCKET/PATH, whose columns are matched by name. A directory NAME=VALUE supplies a column. CSV may be compressed with gzip
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// Number of parallel connections [default: one per core]

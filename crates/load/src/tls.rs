@@ -6,15 +6,22 @@
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::crypto::{
+    CryptoProvider, WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature,
+};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+/// Returns the cryptography of all TLS connections.
+#[expect(deprecated, reason = "ring has no post-quantum key exchange; the server uses it too")]
+pub(crate) fn build_crypto_provider() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
 /// Returns the connector for a client of a rumordb node.
 pub fn create_tls_connector() -> MakeRustlsConnect {
-    #[expect(deprecated, reason = "ring has no post-quantum key exchange; the server uses it too")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(build_crypto_provider());
     let verifier = Arc::new(SignatureVerifier(provider.signature_verification_algorithms));
     let builder = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()

@@ -58,7 +58,7 @@ pub struct BackupOptions {
     /// Connection string of a superuser at any node
     #[arg(long)]
     dsn: String,
-    /// New or empty directory that receives the backup
+    /// New or empty directory or s3://BUCKET/PATH that receives the backup
     directory: PathBuf,
     /// Earlier backup in the same parent directory. Its unchanged files are not stored again, so it must be kept
     #[arg(long, value_name = "DIRECTORY")]

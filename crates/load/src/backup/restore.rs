@@ -34,7 +34,7 @@ pub struct RestoreOptions {
     /// Connection string of a superuser at any node
     #[arg(long)]
     dsn: String,
-    /// Directory that `rumordb backup` has written
+    /// Directory or s3://BUCKET/PATH that `rumordb backup` has written
     directory: PathBuf,
     /// Restore only this table, without its owner and its privileges
     #[arg(long)]

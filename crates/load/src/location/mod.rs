@@ -50,9 +50,8 @@ impl Location {
         }
         let has_scheme = text.split('/').next().is_some_and(|name| name.ends_with(':'));
         if has_scheme || text.contains("://") {
-            return Err(SqlError::unsupported(format_args!("the URL {text}")).with_hint(
-                "Name a local path, and copy the files from or to the remote storage with its own tool.",
-            ));
+            return Err(SqlError::unsupported(format_args!("the URL {text}"))
+                .with_hint("Name a local path, or s3://BUCKET/PATH."));
         }
         Ok(Self::Local(argument.to_owned()))
     }

@@ -5,12 +5,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use object_store::buffered::BufWriter;
 use object_store::{ObjectStoreExt, PutMode, PutPayload};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 
 use super::Location;
+use super::bucket::describe_error;
 use crate::LoadError;
 
 /// The empty file that a directory has until its export or backup is complete.
@@ -38,7 +39,11 @@ impl Location {
                     sync_parent(&path.with_file_name(""))?;
                 }
                 Self::Object(bucket, key) => {
-                    bucket.store.put_opts(&key, PutPayload::new(), PutMode::Create.into()).await?;
+                    bucket
+                        .store
+                        .put_opts(&key, PutPayload::new(), PutMode::Create.into())
+                        .await
+                        .map_err(flatten_error)?;
                 }
             }
             anyhow::Ok(())
@@ -104,9 +109,9 @@ impl Location {
                 if let Err(error) = tokio::io::copy_buf(&mut reader, &mut writer).await {
                     // The storage would keep the parts. The first error is the one to report.
                     let _ = writer.abort().await;
-                    return Err(error.into());
+                    return Err(flatten_error(error));
                 }
-                writer.shutdown().await?;
+                writer.shutdown().await.map_err(flatten_error)?;
             }
         }
         Ok(())
@@ -126,7 +131,7 @@ impl Location {
                 tokio::task::spawn_blocking(write_contents).await?
             }
             Self::Object(bucket, key) => {
-                bucket.store.put(&key, contents.into()).await.map(drop).map_err(Into::into)
+                bucket.store.put(&key, contents.into()).await.map(drop).map_err(flatten_error)
             }
         };
         result.with_context(|| format!("cannot write {self}"))
@@ -135,14 +140,17 @@ impl Location {
     pub async fn read_file(&self) -> Result<Vec<u8>> {
         match self {
             Self::Local(path) => Ok(tokio::fs::read(path).await?),
-            Self::Object(bucket, key) => Ok(bucket.store.get(key).await?.bytes().await?.into()),
+            Self::Object(bucket, key) => {
+                let object = bucket.store.get(key).await.map_err(flatten_error)?;
+                Ok(object.bytes().await.map_err(flatten_error)?.into())
+            }
         }
     }
 
     pub async fn remove_file(&self) -> Result<()> {
         let result = match self {
-            Self::Local(path) => tokio::fs::remove_file(path).await.map_err(anyhow::Error::from),
-            Self::Object(bucket, key) => bucket.store.delete(key).await.map_err(Into::into),
+            Self::Local(path) => tokio::fs::remove_file(path).await.map_err(Error::from),
+            Self::Object(bucket, key) => bucket.store.delete(key).await.map_err(flatten_error),
         };
         result.with_context(|| format!("cannot remove {self}"))
     }
@@ -165,6 +173,10 @@ impl Location {
         ensure!(actual <= expected, "{self} is not empty; name a new directory");
         Ok(())
     }
+}
+
+fn flatten_error(error: impl std::error::Error) -> Error {
+    Error::msg(describe_error(&error))
 }
 
 fn build_file_options() -> OpenOptions {
