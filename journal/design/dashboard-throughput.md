@@ -70,7 +70,7 @@ The table has shares of the `perf` samples of 12 nodes with 6e7 sales. The selec
 | --- | --- |
 | An owner caches the rows of changed keys, by the commits that a cut holds of each. | It read every changed row again for each request, at 11% of all samples of the mix, with the priority of the threads that apply commits. Those reads are also limited to one thread more than a node has query threads. |
 | A reply has each row with and without one commit. | With 100 price changes/s, a selective query causes 16 messages instead of 27, of which 9 are its own tasks (one run each, 120 queries/s). With 36 nodes and 50 queries/s the CPU time did not change: a reply also expires once cuts pass what the owners held, and there that took about as long as the next query. |
-| A fused scan with few groups sends them without two further aggregate operators and a repartition. Sparse reads prefetch, and use cached pages for their ranges. Short queries review admission every 16 ms instead of 2. | Together, without writes: the mix takes 15.6 instead of 25 CPU ms a query, the selective kinds 13 instead of 20, and `category` 35 instead of 43 (one run each, at equal optimization; the older build had a backlog in two). They were not timed alone. |
+| A fused scan with few groups sends them without two further aggregate operators and a repartition. Sparse reads prefetch, and use cached pages for their ranges. Short queries review admission every 16 ms instead of 2. | Together, without writes: the mix takes 15.6 instead of 25 CPU ms a query, the selective kinds 13 instead of 20, and `category` 35 instead of 43 (one run each, at equal optimization; the older build had a backlog in two). They were not timed alone. The first version also omitted the operator for a count without keys, which failed where a relay had no rows. |
 | A search below `ORDER BY ... LIMIT` keeps the vectors with matches, and copies no rows. | One store's latest 20 sales take 1.0 instead of 3.6 ns for each stored row, without an index. |
 | Each coordinator has its own relay in a group. | Not measured. By count, each of 18 fixed relays would make 7,500 calls a second and as many releases, on two cores. |
 | An index that searches have paid for is built at their priority. | Not timed. It had the lowest, so a cold node that its searches saturated gave the build about 2% of its time (computed from the weights). |
@@ -83,6 +83,10 @@ connections, so that limit would not have applied to the backlog which we had to
 We reproduced it with 9e7 sales, 12,000 rows/s and 15 main queries a second on 6 cores: a median of 14.8 s. No query ended in the first 11 s, while the first build took about 220 ns a row, 72% of it for slopes.
 For the next 17 s a query cost about 200 CPU ms, half of it at the owners. The labels were as old as the start of the build, so each request read over a thousand changed rows, and slow queries kept them old.
 The writes and those reads preempted the builds. The queries drained at 70 a second once the writes stopped.
+
+With the cached rows, and with the cheaper slopes and first scans of the other journal entries, the same run had a median of 70 ms and a p99 of 3.5 s, and a commit p99 of 29 instead of 98 ms.
+Its backlog was gone after 5 s, and all 450 answers were exact. That is one run, at a load average of 63 instead of 110, and the gains of those changes were not separated.
+Builds still run at the priority of long queries, so a node that short queries saturate builds slowly.
 
 ## What stands in the way
 
