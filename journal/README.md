@@ -115,6 +115,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Text scans and text keys, and where ad-hoc queries spend their time](design/text-scans.md)
 - [Partial aggregates for each segment](design/partial-aggregates.md)
 - [Slopes in the build, and corrections without a lock](design/slopes-in-the-build.md)
+- [Merged partial aggregates, and slopes in a file](design/merged-partial-aggregates.md)
 - [Caches for two years of sales](design/large-tables.md)
 - [Dimension blocks beyond the memory](design/spilled-blocks.md)
 - [The first execution over two years of sales](design/first-execution.md)

@@ -82,5 +82,4 @@ At 400 MiB for 2.5e7 sales, the slopes of the less popular changing items did no
 
 Partial aggregates for segments from 1,024 rows on, instead of 16,384, gained nothing measurable: the query threads of the slice used 1.54 cores with them and 1.46 without. They were removed.
 
-The cheaper computation of slopes is not in the code. It is the commit "Build slopes with dense keys, and count frequent keys without a copy of the codes", which the next commit removes, because
-lost conflicts were open and speed work had to wait. It passed the tests and the history checker, and can be applied again.
+The cheaper computation of slopes is the commit "Build slopes with dense keys, and count frequent keys without a copy of the codes". [Slopes in a file](merged-partial-aggregates.md) have since replaced it.
