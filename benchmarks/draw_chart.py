@@ -1,4 +1,4 @@
-"""Draw docs/queries.svg from the first table of docs/performance.md."""
+"""Draw docs/queries.svg from the table of the reference queries in docs/performance.md."""
 
 import re
 
@@ -10,9 +10,10 @@ DOCS_DIRECTORY = REPOSITORY_DIRECTORY / "docs"
 
 def main() -> None:
     """Write the chart of the main query and of the geometric mean."""
-    table = re.findall(
-        r"(?:^\|.*\n)+", (DOCS_DIRECTORY / "performance.md").read_text(), re.MULTILINE
-    )[0]
+    page = (DOCS_DIRECTORY / "performance.md").read_text()
+    (table,) = re.findall(
+        r"^\| query \| rumordb \| rumordb, first.*\n(?:\|.*\n)+", page, re.MULTILINE
+    )
     rows = [[cell.strip(" *") for cell in line.split("|")[2:-1]] for line in table.splitlines()]
     panels = {"Revenue by region and week": rows[2], "Geometric mean of six queries": rows[-1]}
     pyplot.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "rumordb"})

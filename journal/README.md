@@ -134,9 +134,10 @@ Add a new entry to the list on this page, or to that of its subject.
 ### Measurements
 
 - [The baseline](design/baseline.md)
+- [Earlier figures in detail](design/earlier-figures.md)
 - [Background traffic up to 1,000 nodes](design/scaling.md)
 - [First run on separate machines](design/separate-machines.md)
-- [The brief at full size](design/three-hundred-machines.md)
+- [Three billion sales on 300 machines](design/three-hundred-machines.md)
 - [Two years of sales on thirty machines](design/two-years-on-thirty-machines.md)
 - [Where the time goes at full size](design/where-the-time-goes.md)
 - [What the correctness fixes cost the main workload](design/cost-of-the-correctness-fixes.md)

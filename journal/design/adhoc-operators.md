@@ -38,7 +38,7 @@ bound on the rows of a list of distinct values. The random queries and the diffe
 ## Queries that were written afterwards
 
 The 20 queries of `crates/workload/sql/web_shop` have another schema, and nothing was changed after they first ran.
-[Performance](../../docs/performance.md#ad-hoc-queries-on-another-schema) has their figures. In three alternating runs, the geometric mean of our CPU time over DuckDB's went
+In three alternating runs, the geometric mean of our CPU time over DuckDB's went
 from 0.80, 0.86 and 0.77 to 0.66, 0.68 and 0.59. That omits `newest_orders_with_coupon`, which went from about 200 ms to 30 ms or less, near the resolution of the clock.
 
 ## Decisions

@@ -214,9 +214,9 @@ ahead disappeared, and left two `missing_row` conflicts without its other values
 became NULL without a conflict. An update must not count as late for an expiry that has seen a later assignment of a live time.
 No history was found in which an expired row returns or replicas diverge. [expiry.md](expiry.md#a-row-that-returned) has the fix.
 
-A second reviewer **did not approve** dd8f4e0 and ca4ff42. The old check did exceed the promise, but the new one excused 19% of the node
+A second review by a model **did not approve** dd8f4e0 and ca4ff42. The old check did exceed the promise, but the new one excused 19% of the node
 time during network faults in three runs, and ca4ff42 excused two failures that the system could avoid. We reverted ca4ff42, and took
-the reviewer's narrower rule (9%): the replica must have lost all its peers, and a disk fault or a rolling restart is no first fault.
+that review's narrower rule (9%): the replica must have lost all its peers, and a disk fault or a rolling restart is no first fault.
 The review also found that an unconfirmed node counted as one of the two remote copies, and had the simulator require the expiry's
 commit id in a refusal.
 

@@ -73,7 +73,7 @@ scans and with PostgreSQL had passed before, none of which took that path. A col
 
 ## Twelve nodes, from a cold start
 
-Commits 253e50f (before partial aggregates) and fc3a7a2 alternated as release builds on 32 AMD EPYC cores that ran nothing else, with [these commands](../../docs/performance.md#many-queries-under-writes):
+Commits 253e50f (before partial aggregates) and fc3a7a2 alternated as release builds on 32 AMD EPYC cores that ran nothing else, with the commands in `docs/performance.md` at commit ca740ca1:
 3e8 sales, 60,000 rows/s, 100 price changes/s and 50 main queries a second from 24 analysts, starting 15 s after the load. The old commit got that load for only 4 s, so that its backlog ended. That understates
 its latency, and its writes stopped before most of its queries ran. The virtual CPUs waited for the host for 26 to 34 s in each round of the old commit, and for 83 to 189 s in the longer rounds of the new one.
 

@@ -20,6 +20,6 @@ cannot be judged again, and its seed was not run again. Three runs of `check_his
 | --- | --- |
 | A resent `INSERT` counts once only with its keys | Without a key, two equal sales and one resent sale are the same two requests. Counting them once would lose a sale. Release 629d09a also counted both, and said so in `docs/sql.md`. |
 | `QueryAvailability` covers faults of the network or of another node | The failures for lack of memory or disk space were already in `docs/overload.md`, so the two pages contradicted each other. A node cannot answer a query whose state fits neither. |
-| A read without a token can fail at a node that is catching up, if the mirror has restarted or a second node is down | No reachable node then knows which of the unreachable node's commits are the client's. An answer before the node has them all could omit an acknowledged write, which the brief forbids. |
+| A read without a token can fail at a node that is catching up, if the mirror has restarted or a second node is down | No reachable node then knows which of the unreachable node's commits are the client's. An answer before the node has them all could omit an acknowledged write, which the guarantees forbid. |
 | The write order of a client without a token ends at its DDL | [No complete fix exists](../bugs/consistency/ddl-ends-the-write-order.md), and a partial one failed. The README lists it as a known issue. |
 | A scan of only aggregates counts as a read only of rows that no other query has selected | It returns no value of a row. Letting it replace the row's earlier read hid the lost update of that read. |

@@ -62,7 +62,7 @@ The goal was half. **On a quiet machine the gain was small:** at scale 0.1 on 12
 121, 128 and 119 ms before and 121, 118 and 108 ms after. There the week is constant in nearly every vector. Why the prefetch gained so little is not known.
 
 One day by category converted and packed a value for every entry of its segments. Resolving only the gathered ids cut it from 9.9, 10.4 and 11.1 ms
-to 6.4, 6.9 and 8.1. The recent queries of [the performance page](../../docs/performance.md#star-queries) were timed before this change.
+to 6.4, 6.9 and 8.1. The recent queries of [the earlier figures](earlier-figures.md#star-queries) were timed before this change.
 
 ## What remains
 

@@ -4,7 +4,7 @@
 
 At 300 nodes and 60,000 rows a second, a node may send 1 MB and 400 messages a second. Each node pushes to each of the 100
 replica sets once a second, so a push has about two rows. It also had the table's schema, and after any read a dependency
-vector of 3 kB for each commit. [docs/performance.md](../../docs/performance.md#simulated-clusters) has the current figures.
+vector of 3 kB for each commit. [The manual](../../docs/performance-faults.md#simulated-clusters) has the current figures.
 
 ## Changes
 

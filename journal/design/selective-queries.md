@@ -75,7 +75,7 @@ decoding and compiling in each task (8%) remain too.
 
 ## The dashboard mix on twelve nodes
 
-Commits 253e50f (before this work and partial aggregates) and fc3a7a2 alternated as release builds on 32 AMD EPYC cores that ran nothing else, with [these commands](../../docs/performance.md#many-queries-under-writes):
+Commits 253e50f (before this work and partial aggregates) and fc3a7a2 alternated as release builds on 32 AMD EPYC cores that ran nothing else, with the commands in `docs/performance.md` at commit ca740ca1:
 6e7 sales, 3,000 rows/s, 100 price changes/s and 10 returns a second, starting 4 s after the load. The old commit got that load for only 3 s, so that its backlog ended. The host had
 [some CPU contention](partial-aggregates.md#twelve-nodes-from-a-cold-start). The new figures include kept partial aggregates.
 

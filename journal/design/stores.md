@@ -53,7 +53,7 @@ would not be, so replay [skips an operation](store-edits.md) by its store, boot 
 
 ## Failover to a gateway that lacks replicated entries
 
-A tester cut n0 off, forwarded sale 2 through n1, and moved the store to n0. The store does not resend replicated entries, and nothing made the new connection
+An independent test cut n0 off, forwarded sale 2 through n1, and moved the store to n0. The store does not resend replicated entries, and nothing made the new connection
 depend on them. So n0 committed sale 3 with a mark that also covered sale 2: its cut had a gap, `complete_until` was too late, and the local copy deleted sale 2.
 
 Now a receipt returns the gateway's token of the last replicated batch. The store writes it to `outbox/released_cut` before it removes entries, and sends it with the

@@ -97,7 +97,7 @@ task did.
 A task whose first attempt wins also returns its hedge to the budget. Each lookup used to ping its owner twice every 250 ms,
 which is 240,000 pings a second at 300 nodes by calculation. The interval now grows by 10 ms for each awaited owner.
 
-These changes were measured only together, by `benchmarks/measure_node_faults.py`; `docs/performance.md` has the run at scale
+These changes were measured only together, by `benchmarks/measure_node_faults.py`; [the earlier figures](earlier-figures.md#node-faults) have the run at scale
 0.1. With 12 nodes on 8 cores, scale 0.02 and 15,000 rows/s, the query p99 was 559 ms without a fault, and 658, 1,001 and
 881 ms with a killed, paused and slowed node. The commit p99 on that machine was 50 ms without a fault and 55 to 62 ms
 with one.

@@ -1,4 +1,4 @@
-# The brief at full size
+# Three billion sales on 300 machines
 
 The first run with 3e9 wide sales on 300 virtual machines of 2 cores, after a rehearsal on 30. All figures are measured, in
 single runs. The machines differ in speed by up to a factor of two, and their network runs in tunnels on their own cores.

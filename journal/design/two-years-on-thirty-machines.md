@@ -14,7 +14,7 @@ Thirty machines with the target's rows each answer these questions, and only the
 ## Setup
 
 Thirty machines of 2 cores and 8 GiB form three regions, with 30 ms and 1 Gbit/s between them, and each region has a client machine. They are virtual, differ in speed by up to a factor of two, and their
-network runs in tunnels on their own cores. The data is scale 1.667 with narrow rows: 5.0e9 sales and 6.7e7 items. The generator ties the items to the sales, so there are more than the brief's 4e7,
+network runs in tunnels on their own cores. The data is scale 1.667 with narrow rows: 5.0e9 sales and 6.7e7 items. The generator ties the items to the sales, so there are more than the target's 4e7,
 and each owner of items has 17 times its share in the fleet. [The fleet benchmark](../../docs/fleet-benchmark.md) has the commands.
 
 ## First run: commit 67d3e447

@@ -18,7 +18,7 @@ So either row 3 becomes visible without row 2, or a cut is not causally closed, 
 
 **Rejected on paper.** Publishing the DDL without the deferred commits. It breaks the causal order of one connection, and a table swap would show an empty table.
 
-**Fix.** The list above lacks a fourth choice: refuse the DDL. The brief promises that a partition refuses no store's write, and DDL is not one. The client's reads already fail in this state.
+**Fix.** The list above lacks a fourth choice: refuse the DDL. rumordb promises that a partition refuses no store's write, and DDL is not one. The client's reads already fail in this state.
 So DDL waits for 5 s and then fails with `58R01`, if its client has a silent writer or its token holds a deferred commit (`session/ddl_order.rs`). A new connection with an empty token
 depends on neither, and can run it. `WriteOrder::Waived` and its rounds are gone. A stored waiving commit is published after its dependencies, as any other.
 

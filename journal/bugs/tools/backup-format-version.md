@@ -2,7 +2,7 @@
 
 **Found by:** an independent, model-run test of backups and loads, as a lead.
 
-**Symptom.** Release 0.1.0 exited with 0, and a view over a renamed column read another column. That was observed by the tester and not
+**Symptom.** Release 0.1.0 exited with 0, and a view over a renamed column read another column. That was observed in an independent test and not
 repeated for the fix.
 
 **Cause.** The catalog had gained fields, which that release ignores, without a new format version.
