@@ -211,3 +211,13 @@ def test_dbt_builds_a_materialized_view_twice_and_replaces_it(start_cluster, dbt
     assert fetch_rows(analyst, query) == [(3, 5)]
     query = "SELECT matviewname FROM pg_matviews ORDER BY 1"
     assert fetch_rows(analyst, query) == [("live",), ("rebuilt",)]
+
+
+@pytest.mark.xfail(strict=True, reason="only CREATE MATERIALIZED VIEW checks the functions")
+def test_replaced_inner_view_cannot_add_current_user(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute("CREATE VIEW names AS SELECT 'fixed'::text AS name")
+    connection.execute("CREATE MATERIALIZED VIEW kept_names AS SELECT name FROM names")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("CREATE OR REPLACE VIEW names AS SELECT current_user::text AS name")
+        connection.execute("SELECT name FROM kept_names")

@@ -128,3 +128,16 @@ def test_table_and_view_of_the_previous_release_take_arrays(start_cluster):
     cluster.restart_nodes(0, 1, 2)
     expected_rows = [(1, ["green", "tea"]), (2, [])]
     assert_rows_at_all_nodes(cluster, "SELECT id, tags FROM notes ORDER BY id", expected_rows)
+
+
+@pytest.mark.xfail_cases("ns", strict=True, reason="the loader maps no SQL type to this list")
+@pytest.mark.parametrize("unit", ["us", "ns"])
+def test_parquet_list_of_whole_seconds_is_loaded(start_cluster, tmp_path, unit):
+    cluster, path = start_cluster(1), tmp_path / "visits.parquet"
+    cluster.run_statements("CREATE TABLE visits (times timestamp[])")
+    times = [datetime.fromisoformat("2026-01-01 10:00")]
+    column = pyarrow.array([times], pyarrow.list_(pyarrow.timestamp(unit)))
+    pyarrow.parquet.write_table(pyarrow.table({"times": column}), path)
+    result = load_file(cluster, "visits", path)
+    assert result.returncode == 0, result.stderr
+    assert fetch_rows(cluster.connect(), "TABLE visits") == [(times,)]

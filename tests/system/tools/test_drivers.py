@@ -192,3 +192,13 @@ def test_batch_job_lists_the_value_that_it_has_not_seen(
     assert fetch_rows(job, "SELECT kind, lost_values FROM system.conflicts") == [
         ("concurrent_update", '{"quantity": 8}')
     ]
+
+
+@requires_pg_dump
+@pytest.mark.xfail(strict=True, reason="OPERATOR(pg_catalog.=) before ANY is a syntax error")
+def test_pg_dump_selects_one_table(cluster):
+    cluster.run_statements(CREATE_ORDERS, "CREATE TABLE notes (id int)")
+    arguments = ["pg_dump", "--table", "orders", cluster.nodes[0]["dsn"]]
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=120, check=False)
+    assert result.returncode == 0, result.stderr
+    assert "1\t1999\n" in result.stdout and "notes" not in result.stdout

@@ -127,3 +127,16 @@ def test_directory_with_other_rows_than_its_data_set_is_refused(
     (directory / "0.csv").write_text("id\n1\n")
     assert expected in load_file(cluster, "sales", directory).stderr
     assert fetch_value(cluster.connect(), "SELECT count(*) FROM sales") == 0
+
+
+@pytest.mark.xfail_cases("quotient", strict=True, reason="the file's type has 16 decimal places")
+@pytest.mark.parametrize(
+    "expression", ["sum(price) / 7", "round(sum(price) / 7, 6)"], ids=["quotient", "control"]
+)
+def test_ratio_below_one_is_exported(start_cluster, tmp_path, expression):
+    cluster, directory = start_cluster(1), tmp_path / "export"
+    cluster.run_statements("CREATE TABLE items AS SELECT 3::numeric(10, 2) AS price")
+    result = export_rows(cluster, "--query", f"SELECT {expression} AS ratio FROM items", directory)
+    assert result.returncode == 0, result.stderr
+    [row] = pyarrow.parquet.read_table(directory).to_pylist()
+    assert float(row["ratio"]) == pytest.approx(3 / 7, abs=1e-6)
