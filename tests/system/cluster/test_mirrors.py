@@ -209,3 +209,14 @@ def test_write_waits_for_the_slow_disk_of_its_only_mirror(start_cluster, mount_d
     shutil.rmtree(cluster.nodes[0]["data_directory"])
     cluster.start_nodes()
     assert poll_until(lambda: count_sales(cluster, 1), 2, 30) == 2
+
+
+def test_only_node_of_a_region_reports_that_it_has_no_remote_mirror(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(CREATE_SALE_IDS)
+    writer = connect_with_token(cluster, 0)
+    cluster.kill_nodes(1, 2)
+    writer.execute("INSERT INTO sales VALUES (1)")
+    wait_until(lambda: is_remote_mirror_suspended(cluster, 0))
+    cluster.start_nodes()
+    wait_until(lambda: not is_remote_mirror_suspended(cluster, 0))

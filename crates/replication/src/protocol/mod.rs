@@ -473,7 +473,8 @@ impl Protocol {
         let commit_start_time = self.writers[Lane::Live as usize].get_write_start_time();
         self.is_view_stale |= checkpointer.update_freeze_time(context, commit_start_time);
         let lacks_remote_mirror =
-            self.writers.iter_mut().any(|writer| writer.get_remote_mirror().is_suspended());
+            self.writers.iter_mut().any(|writer| writer.get_remote_mirror().is_suspended())
+                || remote_mirror::is_only_mirror_unreachable(context);
         self.is_view_stale |= lacks_remote_mirror != self.view.lacks_remote_mirror;
         self.cut_waiters.is_disk_hung = checkpointer.is_disk_hung;
         if std::mem::take(&mut self.is_view_stale) {

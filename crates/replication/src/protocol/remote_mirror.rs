@@ -355,6 +355,14 @@ fn is_required(context: &Context) -> bool {
         && neighbors.iter().rev().any(is_remote)
 }
 
+/// Returns whether this is the only node of its region, whose mirror is the remote one, and it reaches no node.
+pub(super) fn is_only_mirror_unreachable(context: &Context) -> bool {
+    let is_remote = |&node: &NodeId| context.topology.get_distance(context.node, node) == 2;
+    context.mirror_placement == MirrorPlacement::Remote
+        && context.peers.neighbors.first().is_some_and(is_remote)
+        && context.peers.is_alone()
+}
+
 /// Returns the live nodes that serve in each other region, starting with the region after this node's.
 fn list_remote_regions(context: &Context) -> Vec<Vec<NodeId>> {
     let (topology, own_region) = (&context.topology, context.topology.get_region(context.node));
