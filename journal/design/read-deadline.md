@@ -25,3 +25,7 @@ replicas that have not answered, and fails unless one answers promptly.
 ## What remains
 
 No rule gives both promises. A read that has outlasted its deadline can still lose its last replica, and then fails late. The calls of a fused join to the owners of a dimension have their own failover, without such a decision.
+
+Two system tests are expected to fail. In `test_read_behind_a_link_that_drops_large_packets_ends_within_10_seconds`, only packets of up to 400 bytes leave a region, and the read fails after 60 s. It did so at a61d15bc too.
+Plain bandwidth limits of 0.3 to 10 Mbit/s gave no late failure in such a test.
+`test_read_without_a_token_succeeds_5_seconds_after_a_link_has_recovered` states the promise that the checker has seen broken, but has not reproduced that: variants of it passed in about 40 saturations of 4 to 55 s, at 20 to 1,400 kbit/s.

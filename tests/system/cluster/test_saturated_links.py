@@ -10,11 +10,15 @@ import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from urllib.parse import urlparse
 
 import pytest
 from support.cluster import fetch_rows, fetch_value
+from support.connections import capture_error, connect_with_token, pass_token
+from support.datasets import CREATE_SALES_WITH_NOTES
+from support.network_faults import drop_packets
 
 pytestmark = pytest.mark.load_sensitive
 
@@ -31,6 +35,9 @@ class RegionLink:
             ["tc", "-s", "class", "show", "dev", "lo"], capture_output=True, text=True, check=True
         ).stdout
         return [int(line.split()[1]) for line in output.splitlines() if line.startswith(" Sent")]
+
+    def remove_limit(self):
+        self.run_command("tc qdisc del dev lo root")
 
     def limit_bandwidth(self, cluster, rate):
         hosts = {urlparse(node["dsn"]).hostname: node["region"] == "r0" for node in cluster.nodes}
@@ -203,3 +210,40 @@ def test_reconciliation_over_slow_link_stays_within_memory_limit(start_cluster, 
             )
             time.sleep(1)
         print(f"peak_memory_mib={cluster.peak_memory_mib}")
+
+
+@pytest.mark.xfail(reason="docs/known-issues.md")
+def test_read_behind_a_link_that_drops_large_packets_ends_within_10_seconds(start_cluster):
+    """The reader depends on a commit of region r0. Its nodes answer probes, but no commit or result leaves it."""
+    cluster = start_cluster(node_count=6, memory_mib=256, thread_count=1)
+    cluster.run_statements(CREATE_SALES_WITH_NOTES)
+    writer, reader = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    sources, targets = (
+        ", ".join(cluster.nodes[index]["address"] for index in indexes)
+        for indexes in [(0, 3), (1, 2, 4, 5)]
+    )
+    condition = f"ip saddr {{ {sources} }} ip daddr {{ {targets} }} ip length > 400"
+    with ThreadPoolExecutor() as pool, drop_packets(condition):
+        insert = "INSERT INTO sales SELECT id, %s FROM generate_series(1, 100) AS id"
+        writer.execute(insert, (os.urandom(1000).hex(),))
+        pass_token(writer, reader)
+        read = pool.submit(capture_error, reader, "SELECT count(*) FROM sales")
+        assert wait([read], timeout=10).done, "the read has neither succeeded nor failed in 10 s"
+
+
+@pytest.mark.xfail(reason="docs/known-issues.md")
+def test_read_without_a_token_succeeds_5_seconds_after_a_link_has_recovered(
+    start_cluster, region_link
+):
+    """The client store_0 writes at n0, behind the saturated link. Its reads at the other regions rarely fail."""
+    cluster = start_cluster(node_count=6, memory_mib=256, thread_count=1)
+    with run_stores(cluster), ThreadPoolExecutor() as pool:
+        readers = [cluster.connect(index, "store_0") for index in (1, 2, 4, 5)]
+        region_link.limit_bandwidth(cluster, "800kbit")
+        time.sleep(10)
+        region_link.remove_limit()
+        time.sleep(5)
+        reads = [
+            pool.submit(capture_error, reader, "SELECT count(*) FROM sales") for reader in readers
+        ]
+        assert [read.result() for read in reads] == [None] * len(readers)

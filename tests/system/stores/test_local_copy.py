@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from support.cluster import fetch_rows, fetch_value, wait_until
+from support.cluster import fetch_rows, fetch_value, read_process_file, wait_until
 from support.connections import capture_error, connect_with_token
 from support.network_faults import heal_cluster, partition_cluster
 from support.stores import (
@@ -216,3 +216,18 @@ def test_copy_keeps_its_replicated_rows_at_an_isolated_gateway(start_cluster, ad
     has_error = "SELECT error LIKE 'cannot update the local copy%' FROM system.outbox"
     wait_for_rows(till, has_error, [(True,)])
     assert fetch_value(till, query) == 9
+
+
+@pytest.mark.xfail(reason="docs/known-issues.md")
+def test_resident_size_of_a_store_stays_within_its_memory_limit(start_cluster, add_store):
+    """The default `memory_limit_mib` is 128. VmHWM includes the mapped pages of the executable."""
+    _, store, _, till = start_shop(start_cluster, add_store)
+    store.set_links()
+    for first_id in range(0, 50_000, 1000):
+        insert_sales(till, range(first_id, first_id + 1000))
+    assert fetch_rows(till, REVENUE) == [(1, 125_000)]
+    store.set_links(0)
+    store.wait_until_forwarded()
+    status = read_process_file(store.process.pid, "status")
+    peak_mib = int(status.split("VmHWM:")[1].split()[0]) // 1024
+    assert peak_mib <= 128, f"peak_mib={peak_mib}"
