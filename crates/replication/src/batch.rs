@@ -12,9 +12,9 @@ use rumordb_types::conflict_rule::{EarlierRead, ReadHistory, ReadValue};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::shared_bytes::{deserialize_bytes, share_input};
 use rumordb_types::{
-    ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, HybridTimestamp,
-    Metadata, Mutation, MutationBody, Operation, OriginId, RuleContext, SqlError, SqlResult,
-    SqlState, TableId, TableSchema, UpsertBranch, VersionVector,
+    ClientId, Commit, CommitId, ConflictRule, Cut, Dependencies, Distribution, ExclusiveTable,
+    HybridTimestamp, Metadata, Mutation, MutationBody, Operation, OriginId, RuleContext, Seals,
+    SqlError, SqlResult, SqlState, TableId, TableSchema, UpsertBranch, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -215,6 +215,21 @@ impl PreparedCommit {
         self.read_cut.get_or_insert_with(|| self.token.vector.clone());
         self.token.vector.join(closure);
         self.token.vector.advance_origin(end.origin, end.sequence);
+    }
+
+    /// Removes the void commits from the token, and returns one of them. The commit still counts as having
+    /// seen them, because they can have hidden the values that it overwrites. A store names its own read cut.
+    pub(crate) fn remove_void_dependencies(&mut self, seals: &Seals) -> Option<CommitId> {
+        let token = &mut self.token.vector;
+        let get_last_commit =
+            |(origin, _)| CommitId { origin, sequence: token.get_sequence(origin) };
+        for commit in seals.iter().map(get_last_commit).filter(|&commit| seals.is_void(commit)) {
+            if !self.metadata.contains_field::<ExclusiveTable>() {
+                let read_cut = self.read_cut.get_or_insert_with(|| token.clone());
+                read_cut.advance_origin(commit.origin, commit.sequence);
+            }
+        }
+        seals.remove_void_commits(token)
     }
 
     pub(crate) fn is_catalog_change(&self) -> bool {

@@ -15,11 +15,13 @@ use rumordb_filesystem::File;
 use rumordb_types::commit_list::Interner;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{
-    CommitId, ConflictRule, Dependencies, HybridTimestamp, OriginId, SqlResult, VersionVector,
+    CommitId, ConflictRule, Dependencies, HybridTimestamp, OriginId, Seals, SqlResult,
+    VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::commit_cache::CommitCache;
+use crate::conflicts::void_reads::list_seen_void_commits;
 use crate::encoding::{
     compress_value, decompress_extended_value, decompress_value, verify_checksum,
 };
@@ -75,6 +77,8 @@ pub(crate) struct CommitIndex {
     /// The first rows of the pages that were loaded into `cache`. They leave it with the index.
     loaded_pages: Mutex<HashSet<u32>>,
     deletion_rows: OnceLock<RoaringBitmap>,
+    /// The last result of `find_void_readers`, with its argument.
+    void_readers: Mutex<Option<(Seals, RoaringBitmap)>>,
 }
 
 impl Drop for CommitIndex {
@@ -194,6 +198,7 @@ impl CommitIndex {
             cache_id: NEXT_CACHE_ID.fetch_add(1, Ordering::Relaxed),
             loaded_pages: Mutex::default(),
             deletion_rows: OnceLock::new(),
+            void_readers: Mutex::default(),
         })
     }
 
@@ -260,6 +265,28 @@ impl CommitIndex {
             Ok(())
         })?;
         Ok(self.deletion_rows.get_or_init(|| rows))
+    }
+
+    /// Returns the updates, upserts and deletions that have seen a void commit. The first call with
+    /// these `seals` reads all pages.
+    pub fn find_void_readers(&self, seals: &Seals) -> SqlResult<RoaringBitmap> {
+        if let Some((cached_seals, rows)) = &*self.void_readers.lock()
+            && cached_seals == seals
+        {
+            return Ok(rows.clone());
+        }
+        let mut rows = RoaringBitmap::new();
+        self.visit_runs(|run| {
+            let Provenance { commit, action, .. } = &run.first;
+            if (action.is_deletion() || action.get_assignments().is_some())
+                && !list_seen_void_commits(seals, commit).is_empty()
+            {
+                rows.insert_range(run.rows);
+            }
+            Ok(())
+        })?;
+        *self.void_readers.lock() = Some((seals.clone(), rows.clone()));
+        Ok(rows)
     }
 
     /// Returns the rows whose commits `vector` does not hold.

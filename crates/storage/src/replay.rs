@@ -78,6 +78,10 @@ pub(crate) struct KeyState {
     /// Present once the key has had a stamp. A stored summary has it after its other parts.
     #[serde(skip)]
     pub stamps: Option<Box<KeyStamps>>,
+    /// The writers that a [void commit](crate::conflicts::void_reads) may have hidden from the next operation.
+    /// Only the search for conflicts sets them.
+    #[serde(skip)]
+    pub hidden_writers: Vec<CommitId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -412,6 +416,7 @@ impl KeyState {
                 {
                     losers.retain(|&loser| Some(loser) != self.inserter);
                 }
+                losers.extend(&self.hidden_writers);
                 let kind = ConflictKind::ConcurrentDelete;
                 (!losers.is_empty())
                     .then(|| ReplayConflict::new(kind, losers, list_values(&row), vec![]))
@@ -474,6 +479,7 @@ impl KeyState {
                 self.stamps.iter_mut().for_each(|stamps| stamps.add_writer(commit, &[]));
                 writers.retain(|&writer| {
                     !has_seen_value(commit, &self.stamps, writer)
+                        || self.hidden_writers.contains(&writer)
                         || is_hidden_at_store(commit, &self.stamps, assignment.column, writer)
                         || follows_earlier_read(
                             writer,

@@ -211,10 +211,15 @@ pub struct Delta {
 impl Dependencies {
     /// Returns whether the transaction of a commit of `own_origin` has seen the commit `other`.
     pub fn has_seen(&self, own_origin: OriginId, other: CommitId) -> bool {
+        other.sequence <= self.get_seen_sequence(own_origin, other.origin)
+    }
+
+    /// Returns the highest sequence of `origin` that the transaction of a commit of `own_origin` has seen.
+    pub fn get_seen_sequence(&self, own_origin: OriginId, origin: OriginId) -> u64 {
         match self.rule.get_context().and_then(|context| context.read_cut.as_ref()) {
-            Some(read_cut) => read_cut.contains_commit(other),
-            None if other.origin == own_origin => other.sequence <= self.own_sequence,
-            None => self.other_origins.contains_commit(other),
+            Some(read_cut) => read_cut.get_sequence(origin),
+            None if origin == own_origin => self.own_sequence,
+            None => self.other_origins.get_sequence(origin),
         }
     }
 }

@@ -51,6 +51,7 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [An upgrade applies a policy that a concurrent creation has overridden](upgrade-applies-an-overridden-policy.md)
 - [An upgrade removes a retention policy that was in force](upgrade-removes-a-policy.md)
 - [Replicas diverge if older nodes discard an upsert during an upgrade](upsert-expiry-during-upgrade.md)
+- [A value that a void commit had hidden was overwritten without a conflict](value-hidden-by-a-void-commit.md)
 - [A session was not told of a void commit](void-commit-omitted-from-token.md)
 - [A void expiry left replicas unreadable](void-expiry.md)
 - [Removing dead nodes lost the `lost_commit` conflicts](void-rows-after-dead-removal.md)

@@ -20,7 +20,13 @@ from support.cluster import (
     use_near_mirrors,
     wait_until,
 )
-from support.connections import connect_with_notices, connect_with_token, poll_until
+from support.connections import (
+    connect_with_notices,
+    connect_with_token,
+    fetch_rows_or_sqlstate,
+    pass_token,
+    poll_until,
+)
 from support.datasets import CREATE_SALE_IDS, CREATE_STOCK
 from support.disk_faults import replace_in_files
 from support.erasure import find_files, run_vacuum
@@ -447,3 +453,46 @@ def test_lost_commit_conflicts_survive_the_removal_of_dead_nodes(start_cluster):
         arguments = ["admin", "remove-node", "--data-dir", cluster.directory, name, "--dead"]
         wait_until(lambda arguments=arguments: run_rumordb(*arguments, check=False).returncode == 0)
     assert poll_until(fetch_state, expected_state, 70) == expected_state
+
+
+@pytest.mark.parametrize("case", ["before_seal", "after_seal", "control"])
+def test_value_that_a_void_commit_has_hidden_is_listed(start_cluster, case):
+    """The client's cut has the price 6, but its own commit at the isolated n2 has overwritten that unseen."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, price int)",
+        "INSERT INTO items VALUES (1, 5), (2, 5), (3, 5)",
+    )
+    client, query = connect_with_token(cluster, 2), "TABLE items ORDER BY id"
+    client.execute("BEGIN; UPDATE items SET price = 7")
+    cluster.run_statements("UPDATE items SET price = 6")
+    isolate_last_node(cluster)
+    client.execute("COMMIT")
+    assert fetch_rows(client, query) == [(1, 7), (2, 7), (3, 7)]
+    failover_client, reader = cluster.connect(0), connect_with_token(cluster, 0)
+    pass_token(client, failover_client)
+    failover_client.execute("INSERT INTO items VALUES (4, 1)")
+
+    def overwrite_prices():
+        for statement in [
+            "UPDATE items SET price = 8 WHERE id = 1",
+            "UPDATE items SET price = 9 WHERE id = 1",
+            "DELETE FROM items WHERE id = 2",
+            "INSERT INTO items VALUES (3, 8) ON CONFLICT (id) DO UPDATE SET price = 8",
+        ]:
+            failover_client.execute(statement)
+
+    if case != "after_seal":
+        overwrite_prices()
+    cluster.kill_nodes(2)
+    if case != "control":
+        shutil.rmtree(cluster.nodes[2]["data_directory"])
+    cluster.heal_partition()
+    cluster.start_nodes()
+    if case == "after_seal":
+        wait_until(lambda: (4, 1) in fetch_rows(reader, query), 90, "the origin of n2 is sealed")
+        overwrite_prices()
+    wait_until(lambda: fetch_rows_or_sqlstate(reader, query) == [(1, 9), (3, 8), (4, 1)], 90)
+    conflicts = """SELECT primary_key::jsonb ->> 'id', lost_values::jsonb ->> 'price'
+        FROM system.conflicts ORDER BY 1"""
+    assert fetch_rows(reader, conflicts) == [("1", "6"), ("2", "6"), ("3", "6")]

@@ -1,9 +1,11 @@
 """Conflicts of a store's edits when two gateways have committed one of its transactions."""
 
+import shutil
+
 import pytest
 from support.cluster import fetch_rows, fetch_value
 from support.connections import connect_with_token
-from support.network_faults import heal_cluster
+from support.network_faults import heal_cluster, isolate_last_node
 from support.stores import start_editing_shop, wait_for_rows
 
 ROW_CONDITION = "store_id = 17 AND item_id = 1"
@@ -70,3 +72,33 @@ def test_increment_that_a_pending_edit_has_hidden_is_listed(start_cluster, add_s
     assert fetch_rows(office, "SELECT kind, lost_values::jsonb FROM system.conflicts") == [
         ("concurrent_update", {"quantity": 47})
     ]
+
+
+@pytest.mark.xfail_cases("void", reason="docs/known-issues.md", strict=True)
+@pytest.mark.parametrize("is_disk_lost", [True, False], ids=["void", "control"])
+def test_value_that_a_void_commit_of_another_client_has_hidden_is_listed(
+    start_cluster, add_store, is_disk_lost
+):
+    """The store's cut has the label 'office', but a commit at its isolated gateway has overwritten that unseen."""
+    cluster, store, _, till = start_editing_shop(start_cluster, add_store, node_count=3)
+    office, isolated = (connect_with_token(cluster, index) for index in (0, 2))
+    store.set_links(2)
+    isolated.execute(f"BEGIN; UPDATE stock SET label = 'isolated' WHERE {ROW_CONDITION}")
+    cluster.run_statements(f"UPDATE stock SET label = 'office' WHERE {ROW_CONDITION}")
+    label_query = f"SELECT label FROM {{}}stock WHERE {ROW_CONDITION}"
+    wait_for_rows(till, label_query.format("local."), [("office",)])
+    isolate_last_node(cluster)
+    isolated.execute("COMMIT")
+    wait_for_rows(till, label_query.format("local."), [("isolated",)])
+    store.set_links()
+    till.execute(f"UPDATE stock SET label = 'till' WHERE {ROW_CONDITION}")
+    cluster.kill_nodes(2)
+    if is_disk_lost:
+        shutil.rmtree(cluster.nodes[2]["data_directory"])
+    cluster.heal_partition()
+    cluster.start_nodes()
+    store.set_links(0)
+    wait_for_rows(office, label_query.format(""), [("till",)])
+
+    lost_labels = "SELECT lost_values::jsonb ->> 'label' FROM system.conflicts"
+    assert ("office",) in fetch_rows(office, lost_labels)

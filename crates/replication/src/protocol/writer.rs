@@ -187,7 +187,7 @@ impl Writer {
             }
             let timestamp = (commit.token.timestamp.max(*last_timestamp)).compute_successor(time);
             *last_timestamp = timestamp;
-            let void_commit = view.get_seals().remove_void_commits(&mut commit.token.vector);
+            let void_commit = commit.remove_void_dependencies(view.get_seals());
             self.origins.reserve_ddl_origin(context, view, &commit);
             self.origins.add_commit(Requester { id, void_commit }, timestamp, commit);
         }

@@ -14,6 +14,7 @@ pub(crate) mod search;
 mod skipped_writes;
 pub(crate) mod sweep;
 mod upserts;
+pub(crate) mod void_reads;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};

@@ -13,6 +13,7 @@ use super::late_rows::{LateRow, find_erased_row};
 use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::skipped_writes::SkippedWrites;
 use super::upserts::{UpsertHistory, find_ignored_assignments};
+use super::void_reads::VoidReads;
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::conflicts::altered_columns::AlteredColumns;
 use crate::encoding::hash_to_integer;
@@ -25,7 +26,7 @@ use crate::late_writes::LateWrites;
 use crate::lookup::compute_summaries;
 use crate::operation::{Action, Key, measure_heap_size};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_key_values};
-use crate::replica::{Replica, Table};
+use crate::replica::{Replica, Table, is_internal_table};
 use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// The size of a conflict without its texts and byte strings.
@@ -58,6 +59,7 @@ struct KeyReplay {
     skipped_writes: SkippedWrites,
     upserts: UpsertHistory,
     late_row: LateRow,
+    void_reads: VoidReads,
     /// The conflict of the last operation with an erased row. The preparation of an erasure must not
     /// copy it, because it would replace an earlier copy that has the values.
     erased_row: Option<(OperationId, ReplayConflict)>,
@@ -79,6 +81,8 @@ pub(super) struct ConflictSearch<'a> {
     /// Whether the summaries tell which keys have no conflict. They know nothing of those that a
     /// `DROP`, an expiry, a void commit or an unfinished erasure causes.
     has_summaries: bool,
+    /// Whether an update or a deletion of the table has seen a void commit.
+    has_void_readers: bool,
     /// For each segment. Every key with a conflict at the cut has such a row.
     candidate_rows: Vec<RoaringBitmap>,
     /// For each segment, the writes that markers erase.
@@ -155,6 +159,20 @@ impl<'a> ConflictSearch<'a> {
             let retained_rows = find_retained_updates_or_deletions(table, &erasing_commits)?;
             candidate_rows.iter_mut().zip(retained_rows).for_each(|(rows, added)| *rows |= added);
         }
+        let mut has_void_readers = false;
+        if !seals.is_empty() && seen_by_drop.is_none() && !is_internal_table(table.schema.id) {
+            for (segment, rows) in table.segments.iter().zip(&mut candidate_rows) {
+                let flags = &segment.flags;
+                // Any other segment has only operations that are alone on their keys.
+                if segment.has_operations()
+                    && !(flags.replayed.is_empty() && flags.pending.is_empty())
+                {
+                    let reader_rows = segment.commits.find_void_readers(seals)?;
+                    has_void_readers |= !reader_rows.is_empty();
+                    *rows |= reader_rows;
+                }
+            }
+        }
         let mut has_late_rows = false;
         for (segment, rows) in table.segments.iter().zip(&mut candidate_rows) {
             let late_rows = match &late_writes {
@@ -169,6 +187,7 @@ impl<'a> ConflictSearch<'a> {
         let is_erasing = table.erasure_scope.as_ref().map(|scope| scope.has_deletions(table));
         let has_summaries = matches!(scope, Scope::Current)
             && !has_late_rows
+            && !has_void_readers
             && expiries.is_empty()
             && alterations.is_none_or(|all| all.0.dropped_columns.is_empty())
             && valid == replica.vector
@@ -183,6 +202,7 @@ impl<'a> ConflictSearch<'a> {
             renamed_schema,
             erasing_commits,
             has_summaries,
+            has_void_readers,
             candidate_rows,
             marked_rows,
             late_writes: late_writes.filter(|_| has_late_rows),
@@ -364,6 +384,10 @@ impl<'a> ConflictSearch<'a> {
                 && replay.erasing_deletion.is_some()
                 && !replay.state.has_unseen_deletion(&provenance.commit)
                 && !table.expiries.is_aged(commit);
+            if self.has_void_readers {
+                replay.state.hidden_writers =
+                    replay.void_reads.add_operation(self.seals, &provenance.commit, &replay.state);
+            }
             let found = [
                 replay.upserts.find_expired_assignments(table, provenance, expired_row),
                 replay.upserts.add_operation(&table.schema, provenance, row, &replay.state),
