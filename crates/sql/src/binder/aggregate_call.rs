@@ -126,6 +126,11 @@ impl Binder<'_> {
             (_, [key, value]) if let Some((json_type, "object_agg")) = split_json_name(name) => {
                 return self.build_json_aggregate(json_type, Some(key), value, options);
             }
+            // Arrow distinguishes the elements 0 and -0, which the order key makes equal.
+            ("count", [value]) if options.is_distinct && types[0].is_float_array() => (
+                self.build_aggregate(name, vec![build_order_key(value.clone())?], &unordered)?,
+                BIGINT,
+            ),
             ("count", [value]) => (
                 self.build_aggregate(
                     "count",
@@ -446,6 +451,14 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let mut value = self.resolve_unknown(arguments.remove(arguments.len() - 1), TEXT)?;
         let function = match name {
+            // The list has no comparison keys, so documents would be ordered as text.
+            "mode" | "percentile_disc" if value.sql_type.is_json() => {
+                return build_unsupported_error(format_args!("{name} of {}", value.sql_type));
+            }
+            // Equal values with different padding would be counted separately.
+            "mode" if value.sql_type == SqlType::PaddedText => {
+                return build_unsupported_error("mode of a CHAR without a length");
+            }
             "mode" => InternalFunction::Mode,
             "percentile_disc" => InternalFunction::DiscretePercentile,
             _ if matches!(value.sql_type, INTERVAL | SqlType::Scalar(ColumnType::Time)) => {
@@ -458,12 +471,7 @@ impl Binder<'_> {
                 InternalFunction::ContinuousPercentile
             }
         };
-        let values = self.build_aggregate(
-            "array_agg",
-            vec![value.expression],
-            &AggregateOptions { order_by: Vec::new(), ..options.clone() },
-        )?;
-        let mut call_arguments = vec![values, lit(options.order_by[0].asc)];
+        let mut call_arguments = vec![lit(options.order_by[0].asc)];
         let mut sql_type = value.sql_type;
         for fraction in arguments {
             call_arguments.push(match fraction.sql_type {
@@ -480,6 +488,16 @@ impl Binder<'_> {
                 _ => self.require_type(fraction, DOUBLE_PRECISION, name)?,
             });
         }
-        Ok(Typed::new(function.build_call(call_arguments, &sql_type.to_arrow())?, sql_type))
+        let select_value = |values| {
+            let unordered = AggregateOptions { order_by: Vec::new(), ..options.clone() };
+            call_arguments.insert(0, self.build_aggregate("array_agg", values, &unordered)?);
+            function.build_call(call_arguments, &sql_type.to_arrow())
+        };
+        let values = vec![value.expression];
+        let selected = match sql_type {
+            SqlType::PaddedText => select_by_order(values, sql_type, select_value),
+            _ => select_value(values),
+        };
+        Ok(Typed::new(selected?, sql_type))
     }
 }

@@ -87,6 +87,11 @@ fn build_call(name: &str, arguments: Vec<Expr>, result_type: SqlType) -> Result<
     Ok(Typed::new(call, result_type))
 }
 
+/// Pads each element of the `CHAR(length)` array in `array` with spaces, as its text form does.
+pub(super) fn pad_elements(array: Expr, length: i64) -> Result<Typed> {
+    build_call("pad_elements", vec![array, lit(length)], SqlType::Array(ColumnType::Text))
+}
+
 impl Binder<'_> {
     /// Returns the elements of `ARRAY[...]`, of an array literal, or of a cast of either. Returns
     /// `None` for any other expression.

@@ -8,7 +8,7 @@ use rumordb_types::ColumnType::*;
 use rumordb_types::SqlState;
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
 
-use super::array::reject_variable_elements;
+use super::array::{pad_elements, reject_variable_elements};
 use super::comparison::build_comparison_key;
 use super::literal::build_numeric_literal;
 use super::lower_bound::check_lower_bound;
@@ -124,6 +124,9 @@ impl Binder<'_> {
                 self.pad_characters(value)?
             }
             (SqlType::PaddedText, _) if target.is_character() => build_comparison_key(value)?,
+            (SqlType::Array(Char { length }), _) if target.is_character() => {
+                return self.convert_value(pad_elements(value.expression, length.into())?, target);
+            }
             (source, _)
                 if target.is_character()
                     && (source.has_variable_scale()

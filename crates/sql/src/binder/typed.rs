@@ -173,8 +173,12 @@ impl SqlType {
 
     /// Returns whether a grouping must keep a value of each group beside its key. It reads -0 as 0.
     pub(super) fn needs_group_key(self) -> bool {
-        self.needs_comparison_key()
-            || matches!(self, Self::Array(ColumnType::Real | ColumnType::DoublePrecision))
+        self.needs_comparison_key() || self.is_float_array()
+    }
+
+    /// Returns whether this is an array of REAL or DOUBLE PRECISION.
+    pub(super) fn is_float_array(self) -> bool {
+        matches!(self, Self::Array(ColumnType::Real | ColumnType::DoublePrecision))
     }
 
     /// Returns whether this is a NUMERIC whose values have scales of their own in PostgreSQL.

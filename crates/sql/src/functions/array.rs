@@ -84,6 +84,17 @@ fn compute_value(name: &str, arguments: &[ScalarValue]) -> Result<Option<ScalarV
                 if name == "@>" { others.all(is_member) } else { others.any(is_member) }.into()
             })
         }
+        ("pad_elements", [array, ScalarValue::Int64(Some(length))]) => {
+            let (elements, length) = (list_elements(array)?, *length as usize);
+            let _allocation = check_allocation(elements.len() * length).map_err(wrap_error)?;
+            let pad_element = |element: &ScalarValue| {
+                ScalarValue::Utf8(element.try_as_str().flatten().map(|text| {
+                    text.to_owned() + &" ".repeat(length.saturating_sub(text.chars().count()))
+                }))
+            };
+            let elements = elements.iter().map(pad_element).collect_vec();
+            Some(ScalarValue::List(ScalarValue::new_list_nullable(&elements, &DataType::Utf8)))
+        }
         ("array_position", [array, value]) => {
             let index = list_elements(array)?.iter().position(|element| element == value);
             index.map(|index| (index as i32 + 1).into())
