@@ -106,6 +106,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Windows without PARTITION BY](design/global-windows.md)
 - [Aggregates, sorts and windows over millions of keys](design/large-operators.md)
 - [Admission control and the memory limit](design/overload.md)
+- [A query that waits for a build does not count as the oldest](design/priority-inversion.md)
 - [Settings, limits and shares of roles](design/workload-isolation.md)
 - [Limits of query availability that remain](design/query-availability-limits.md)
 - [Operators for ad-hoc queries](design/adhoc-operators.md)

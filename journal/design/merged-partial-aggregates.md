@@ -74,13 +74,10 @@ The slice is `measure_main_query.py --nodes 3 --scale 0.025 --memory-mib 400 --r
   groups, probably because few segments were merged. Testing a group costs about 1 ns, so the limit is now 65,536.
 - Prefetches in the counting sort and a writer without branches lowered the build from 3.1 to 3.5 times a scan to 2.9 to 3.0 times. The old build also took 2.7 to 3.0 times a scan.
 - With an earlier commit, one run of the slice at a load average of 150 needed 127 s to clear its cold backlog, and four others 2 to 11 s. They showed views being evicted and built again, so slopes got less memory.
-  That did not remove the cold backlog, whose main cause is the next item.
+  That did not remove the cold backlog, whose main cause was a [priority inversion](priority-inversion.md).
 
 ## What stands in the way
 
-- **A cold start under concurrent queries waits, and does not compute.** In the slice's third run the nodes were nearly idle for 12 s, each with 24 queries, no partial aggregate and about 88 MB reserved. The logs had 32
-  timeouts of waits for dimension blocks. Probably admission control pauses the query that builds the blocks, because it holds a quarter of the query memory and an older query waits for it. A waiter counts as active for
-  a second after each wake-up. A build that others wait for, and its lookups at the owners, should inherit the age of the oldest waiter. That is neither confirmed nor built.
 - **The second execution costs three scans.** In its profile, scattering the slopes had 17%, counting and assigning the slots 14%, and writing the pages 11%. Dense sums for one set of keys, chosen once for all members, would avoid the sort for frequent keys.
 - **The build of all keys is a stall**, once for each view and replica. Queries cannot use the old partial aggregates meanwhile, because their searches are what costs too much.
 - **A change that is no shift**, such as an item's category or a store's region, still searches each segment.

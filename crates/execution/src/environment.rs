@@ -209,6 +209,17 @@ impl TaskEnvironment {
         ))
     }
 
+    /// Runs `acquisition`, which waits for a lock that the queries of this node share. Admission control
+    /// meanwhile gives the priority of this query to the next one, so that it does not pause the holder.
+    pub async fn wait_for_shared_lock<T>(&self, acquisition: impl Future<Output = T>) -> T {
+        self.ticket.wait_for_shared_lock(acquisition).await
+    }
+
+    /// Runs `build`, which holds such a lock. The query keeps its priority while its other tasks wait for it.
+    pub async fn run_shared_build<T>(&self, build: impl Future<Output = T>) -> T {
+        self.ticket.run_shared_build(build).await
+    }
+
     /// Runs `future` on the query threads as part of this task.
     pub(crate) async fn run_metered<T: Send + 'static>(
         &self,

@@ -29,6 +29,9 @@ pub struct Usage {
     pub memory_size: usize,
     /// The time since it last ran or was ready to run.
     pub idle_time: Duration,
+    /// Whether it is idle and waits for a lock that another query may hold. It then does not count as the
+    /// oldest, because it would keep a younger holder paused.
+    pub is_blocked: bool,
     /// Whether a task of it has started again to free its memory.
     pub was_preempted: bool,
     /// See [`super::ResourceShare::role_hash`].
@@ -52,7 +55,8 @@ pub fn choose_paused_queries(
     free_size: usize,
 ) -> Vec<bool> {
     let mut is_paused = vec![false; queries.len()];
-    let Some(oldest) = queries.iter().position(|query| query.idle_time < STALL_TIMEOUT) else {
+    let makes_progress = |query: &Usage| query.idle_time < STALL_TIMEOUT && !query.is_blocked;
+    let Some(oldest) = queries.iter().position(makes_progress) else {
         return is_paused;
     };
     let other_size =
@@ -141,6 +145,7 @@ mod tests {
             cpu_time: Duration::from_millis(cpu_milliseconds),
             memory_size,
             idle_time: Duration::from_millis(idle_milliseconds),
+            is_blocked: false,
             was_preempted: false,
             role_hash: 0,
         }

@@ -71,6 +71,10 @@ pub struct Ticket {
     /// Whether each such operator now spills at its minimum.
     is_constrained: AtomicBool,
     activity: Mutex<Activity>,
+    /// The calls of [`Self::wait_for_shared_lock`] in progress.
+    lock_waiter_count: AtomicUsize,
+    /// The calls of [`Self::run_shared_build`] in progress.
+    shared_build_count: AtomicUsize,
     /// Fails the running tasks of the query when the process has no memory left.
     pub(super) eviction: Notify,
     /// Makes the restartable tasks of the paused query free their memory.
@@ -106,6 +110,8 @@ impl Ticket {
             has_used_optional_memory: false.into(),
             is_constrained: false.into(),
             activity: activity.into(),
+            lock_waiter_count: 0.into(),
+            shared_build_count: 0.into(),
             eviction: Notify::new(),
             preemption: Notify::new(),
         }
@@ -164,6 +170,18 @@ impl Ticket {
         }
     }
 
+    /// Runs `acquisition`, and meanwhile sets [`Usage::is_blocked`] between the polls of the query.
+    pub async fn wait_for_shared_lock<T>(&self, acquisition: impl Future<Output = T>) -> T {
+        let _guard = CountGuard::new(&self.lock_waiter_count);
+        acquisition.await
+    }
+
+    /// Runs `build`, and meanwhile clears [`Usage::is_blocked`], since the query may wait for its own lock.
+    pub async fn run_shared_build<T>(&self, build: impl Future<Output = T>) -> T {
+        let _guard = CountGuard::new(&self.shared_build_count);
+        build.await
+    }
+
     /// Makes each operator of the query spill at its minimum size from now on, unless none has exceeded
     /// that size. Returns whether a task that lacked memory before may then succeed.
     pub fn constrain_operators(&self) -> bool {
@@ -200,6 +218,9 @@ impl Ticket {
             cpu_time: activity.cpu_time,
             memory_size: self.reserved(),
             idle_time: if is_active { Duration::ZERO } else { activity.active_at.elapsed() },
+            is_blocked: !is_active
+                && self.lock_waiter_count.load(Relaxed) > 0
+                && self.shared_build_count.load(Relaxed) == 0,
             was_preempted: activity.was_preempted,
             role_hash: self.share.role_hash,
         }
@@ -252,6 +273,22 @@ impl Ticket {
         } else {
             memory.can_reserve(additional, limit / 8 * 7) && memory.can_allocate(additional, 0)
         }
+    }
+}
+
+/// Adds one to a counter until it is dropped.
+struct CountGuard<'a>(&'a AtomicUsize);
+
+impl<'a> CountGuard<'a> {
+    fn new(counter: &'a AtomicUsize) -> Self {
+        counter.fetch_add(1, Relaxed);
+        Self(counter)
+    }
+}
+
+impl Drop for CountGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -320,5 +357,66 @@ impl MemoryPool for Ticket {
 impl fmt::Display for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "query pool with {} bytes reserved", self.reserved())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use datafusion::execution::memory_pool::UnboundedMemoryPool;
+    use futures::FutureExt;
+
+    use super::super::policy::choose_paused_queries;
+    use super::*;
+
+    const MEMORY_LIMIT: usize = 1 << 30;
+
+    /// Returns the tickets of three queries, oldest first. The second holds half of the memory.
+    fn create_tickets() -> [Ticket; 3] {
+        let (pool, caches) =
+            (UnboundedMemoryPool::default(), CacheGovernor::new(None, MEMORY_LIMIT));
+        let admission = Admission::start(Arc::new(pool), MEMORY_LIMIT, caches.into()).unwrap();
+        [0, MEMORY_LIMIT / 2, MEMORY_LIMIT / 8].map(|memory_size| {
+            let ticket = Ticket::new(admission.clone(), ResourceShare::default());
+            ticket.add_memory_size(memory_size);
+            ticket
+        })
+    }
+
+    /// Returns whether each query is paused, with an `idle_time` that is independent of the clock.
+    fn compute_pauses(tickets: &[Ticket; 3]) -> Vec<bool> {
+        let get_usage = |ticket: &Ticket| Usage { idle_time: Duration::ZERO, ..ticket.get_usage() };
+        choose_paused_queries(&tickets.each_ref().map(get_usage), MEMORY_LIMIT, usize::MAX)
+    }
+
+    /// Polls `future` once, and returns it.
+    fn start_future<F: Future>(future: F) -> std::pin::Pin<Box<F>> {
+        let mut future = Box::pin(future);
+        assert!(future.as_mut().now_or_never().is_none());
+        future
+    }
+
+    #[test]
+    fn query_that_waits_for_a_lock_does_not_pause_its_younger_holder() {
+        let tickets = create_tickets();
+        assert_eq!(compute_pauses(&tickets), [false, true, true]);
+        let acquisition = start_future(tickets[0].wait_for_shared_lock(pending::<()>()));
+        assert_eq!(compute_pauses(&tickets), [false, false, false]);
+        drop(acquisition);
+        assert_eq!(compute_pauses(&tickets), [false, true, true]);
+    }
+
+    #[test]
+    fn query_with_a_lock_waiter_stays_the_oldest_while_it_runs_or_builds() {
+        let tickets = create_tickets();
+        let _acquisition = start_future(tickets[0].wait_for_shared_lock(pending::<()>()));
+        let turn = tickets[0].poll_turn(&Context::from_waker(Waker::noop()));
+        assert_eq!(compute_pauses(&tickets), [false, true, true]);
+        drop(turn);
+        let build = start_future(tickets[0].run_shared_build(pending::<()>()));
+        assert_eq!(compute_pauses(&tickets), [false, true, true]);
+        drop(build);
+        assert_eq!(compute_pauses(&tickets), [false, false, false]);
     }
 }

@@ -192,7 +192,7 @@ async fn load_partials(
         let lock = match missing_row_count {
             0 => None,
             1..=MAX_UNAWAITED_ROW_COUNT => view.try_acquire_lock(),
-            _ => view.acquire_lock().await,
+            _ => environment.wait_for_shared_lock(view.acquire_lock()).await,
         };
         if lock.is_none() && missing_row_count <= MAX_UNAWAITED_ROW_COUNT {
             break (corrected, lock);

@@ -264,7 +264,9 @@ impl CacheReader {
         }
         drop(plans);
         let arrival_time = Instant::now();
-        let Some(mut failure_time) = self.wait_for_build_lock(segment_group).await? else {
+        let acquisition = self.wait_for_build_lock(segment_group);
+        let Some(mut failure_time) = self.environment.wait_for_shared_lock(acquisition).await?
+        else {
             return self.execute_plans(self.plan_lookups(segment_group)?).await;
         };
         if *failure_time > Some(arrival_time) {
@@ -295,7 +297,10 @@ impl CacheReader {
         };
         let (executor, query) = (Arc::clone(&self.caller.executor), self.caller.query);
         let node = executor.get_network().get_node_id();
-        let build = tokio::spawn(async move { executor.run_measured(query, build).await });
+        let environment = Arc::clone(&self.environment);
+        let build = tokio::spawn(async move {
+            environment.run_shared_build(executor.run_measured(query, build)).await
+        });
         let (is_complete, cpu_time) = build.await.map_err(build_unavailable_error)??;
         self.environment.add_call_metrics(node, 0, 0, cpu_time);
         Ok(is_complete)
