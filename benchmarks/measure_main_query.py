@@ -15,6 +15,8 @@ import local_cluster
 from workload import BINARY_DIRECTORY, TABLE_NAMES
 
 DRIVER = str(BINARY_DIRECTORY / "rumordb-bench")
+# A driver continues after the baskets that it sees, so those of the previous one must be visible.
+VISIBILITY_SECONDS = 3
 # The time from the end of the load until the first query.
 DELAY_SECONDS = 15
 
@@ -68,6 +70,7 @@ def run_phase(arguments: argparse.Namespace, cluster_directory: Path, record_pat
         "stale_p99": report["staleness_milliseconds"]["p99"],
     }
     print(json.dumps(line, separators=(",", ":")), flush=True)
+    time.sleep(VISIBILITY_SECONDS)
 
 
 def main() -> None:

@@ -16,11 +16,13 @@ import local_cluster
 from workload import BINARY_DIRECTORY, TABLE_NAMES
 
 DRIVER = str(BINARY_DIRECTORY / "rumordb-bench")
+# A driver continues after the baskets that it sees, so those of the previous one must be visible.
+VISIBILITY_SECONDS = 3
 # The name, the seconds and the driver's options of each phase. Those with a high rate are short,
 # because a build that cannot sustain it has to clear the backlog.
 PHASES = (
     ("commits", 12, ["--queries-per-second=0"]),
-    ("first", 3, ["--queries-per-second=0.3"]),
+    ("first", 2, ["--queries-per-second=0.5"]),
     ("warm-up", 12, ["--queries-per-second=1"]),
     ("repeated", 20, ["--queries-per-second=2"]),
     ("50 a second", 3, ["--queries-per-second=50"]),
@@ -45,6 +47,7 @@ def run_phase(cluster_file: Path, record_path: Path, seconds: int, *options: str
         "commit": [report["commit_milliseconds"][name] for name in ("p50", "p99")],
     }
     print(json.dumps(line, separators=(",", ":")), flush=True)
+    time.sleep(VISIBILITY_SECONDS)
 
 
 def main() -> None:
