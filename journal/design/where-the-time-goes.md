@@ -26,3 +26,64 @@ The last machines were slower, and then faulty. Four of the six lost 20 to 42% o
 A region reads a cut only if its own replica of each partition has it, or both others do, and two partitions had two lagging replicas. So after 23 minutes a query saw 1.2e10 sales, and a notice about the rest.
 The laggards did not catch up, because [waits for visibility occupied them](../bugs/cluster/visibility-requests-on-300-machines.md). The logs grew meanwhile, and ten disks of 32 GiB filled.
 I restarted nodes several times before I understood that, so the last figures are not those of an undisturbed load.
+
+## Second run: the main job
+
+Commit 2c4ddb8f ran on new machines. Since the first run, the waits for visibility were fixed, [loads skip interleaved key runs, and a first join looks each key up once](first-execution.md),
+and [partial aggregates are merged](merged-partial-aggregates.md). Everything ran once, in the order of the table, and cost 330 core-hours. After the load, the regions had 30 ms and 1 Gbit/s between them, and 1,400 connections
+wrote 60,000 rows and changed 100 prices of the most popular items each second. A query has 300 tasks, one for each machine, and `EXPLAIN ANALYZE` gives their end times.
+
+| phase | limit | half | 90% | last | computing | sending | other | stolen | disk | idle | why the last were last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| generating and loading 5e10 sales | 190 s | 459 s | 500 s | 551 s | 29% | 11% | 30% | 7% | 1% | 22% | Slower machines: three of the last four had also been among the four slowest generators. |
+| main query, first execution | 0.9 s | 13.8 s | 15.4 s | 27.3 s | 35% | 6% | 29% | 8% | 0.4% | 22% | The last three had 1 to 2% idle time and lost 13 to 17% to the host. One was still compacting. |
+| second, which builds the partial aggregates | 0.3 s | 11.1 s | 14.3 s | 23.0 s | 38% | 5% | 24% | 6% | 0.3% | 27% | The last lost 41% to the host, and the next two 13%. |
+| repeated, alone and warm: median of six | 0.03 s | 0.16 s | 0.19 s | 0.22 s | | | | | | | Other machines each time. Three of the six ended with a repeated task. |
+
+The rows below are streams of queries from all three regions. The shares are over the whole phase.
+
+| phase | queries | limit | median | p99 | computing | sending | other | stolen | disk | idle |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| the writes alone | | | | | 3% | 4% | 22% | 2% | 0.6% | 69% |
+| 1.5 a second, the first 40 s | 60 | 0.03 s | 24 s | 61 s | 24% | 7% | 25% | 5% | 0.5% | 38% |
+| 1.5 a second, from two minutes later | 81 | 0.03 s | 0.43 s | 0.90 s | 12% | 7% | 25% | 3% | 0.6% | 53% |
+| 5 a second | 300 | 0.03 s | 0.29 s | 1.96 s | 9% | 7% | 25% | 2% | 0.5% | 56% |
+| 30 a second for 25 s | 750 | 0.03 s | 3.0 s | 16.8 s | 18% | 12% | 31% | 4% | 0.3% | 36% |
+
+All 216 answers at 1.5 queries a second were exact, which took `rumordb-bench verify` four core-hours. The later ones could not be checked, because one driver's record of its commits was lost.
+
+### How the limits are counted
+
+- **Load.** Each machine must generate its file, which took the median one 57 s, and take in 12.8 GB. No machine's link was measured, so I assume the 100 MB/s of a gigabit, or 130 s.
+- **First execution.** A C kernel scans these columns in 3.2 ns a row, which is 0.27 s for 1.67e8 rows on two cores. The 65 MB of keys and prices that a machine exchanges add 0.65 s at 100 MB/s. The second execution needs only the scan.
+- **Repeated.** One round trip between regions takes 30 ms. The new rows and the corrections need under a millisecond.
+
+So the load is at 2.9 times its limit, the repeated query at 7 to 14 times, and the first execution at 30 times. None is within twice the limit.
+
+### What stands in the way
+
+1. **The first two executions compute too much.** They took 37 and 39 ns of CPU a row, twice what [one node alone](first-execution.md) needs. I had extrapolated 1.5 s from that node, and was wrong by a factor of nine for the median machine.
+   The tunnels and the machine's agent took a quarter of each machine. The first execution also read 106 MiB/s from each disk, because the page cache was full of loaded data, and shipped 20 GB.
+2. **Their tail is 40% of their time.** From 15 to 27 s the mean machine was 49% idle, while the slowest had 1% left. A standby replica has no dimension blocks yet, so presumably a repeated task cannot overtake a slow one.
+3. **A repeated query mostly waits.** The median task ran for 60 to 91 ms in five of the six samples, with about 12 ms of CPU. In the sixth it ran for 19 ms, and that query shipped 3.6 MB instead of 11 to 16.
+   So the wait is probably the fetch of the changed prices from their owners, in all regions, which a new cut needs. Pushing the changes ahead of the queries would remove it.
+4. **Every query visits every machine.** At 30 queries a second the mean machine was 36% idle, but one slow machine was only 5% idle, and its queue is that of all queries. A thousand a second would need 0.5 ms for each task, or aggregates that are merged across machines beforehand.
+
+### What failed
+
+- **The first minute with analysts in all regions built a backlog of 61 s,** although four executions had already run. It drained by itself. I did not find the cause. [A priority inversion](priority-inversion.md) was fixed after this run, and may be part of it.
+- **After a heal, queries took over a minute.** These times come from `system.query_history`, at 3 queries a second, because the drivers never finished.
+
+  | period of 30 s | medians of its three intervals | maximum | errors |
+  | --- | --- | --: | --- |
+  | no fault | 0.16 to 0.18 s | 0.30 s | none |
+  | one machine killed | 0.23 to 0.28 s | 0.61 s | none |
+  | its region cut off too | 0.27 to 0.40 s | 5.4 s | `58R01` in that region, which lacked the dead machine's partitions |
+  | after the heal | 0.66, 80 and 69 s | 93 s | the drivers cancelled most queries |
+
+  Some machines of the healed region were saturated for 90 s, and one read 60 MiB/s from its disk, so they probably built their partial aggregates again. After the analysts had stopped, a query took 0.4 to 0.8 s.
+  The driver of that region's stores had not ended a minute after its last write was due, so its commits were not checked.
+- **The dashboard mix did not run at this size.** At 3 queries a second on cold indexes, two of 270 had ended after 130 s, and a node had 118 running queries. The search for one customer took 345 s of CPU.
+  An index takes 3 bytes a row, or 500 MB for each column here, and all indexes may have about 500 MB together. They need to be on disk.
+
+I did not run the large groupings, the stores or a rebuild on these machines.
