@@ -337,3 +337,11 @@ Medians on 30 nodes, from `system.last_query`: of 15 runs for the last two rows,
 | inserts a sale and decrements a stock | 4.3 / 6.9 ms | 1.2 s | 50 µs | 154 MiB |
 
 An edit first applies the earlier transactions to the local copy, which is a second commit with an fsync. So its median meets the target of a commit, and its p99 does not.
+
+## Commit 4e8283b7 on an idle machine
+
+One run. The dashboard mix at 1,000 queries a second had a p99 of 5.7 s cold and 149 ms warm. First executions took 0.71 of DuckDB's time on the 30 retail queries, 1.12 on TPC-H and 1.48 on the text queries.
+
+In that run, `measure_release.py` reported 207 of 902 answers as wrong. A driver numbers its baskets after those that it sees, and each phase started before the last writes of the previous one were visible,
+so the model can count a rewritten basket twice. A small run reproduced that with 20 wrong answers of 62, and had none with a pause of 3 s between the phases, which the script now has.
+I did not examine the records of the large run. Six later runs without the pause were exact.
