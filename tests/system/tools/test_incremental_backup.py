@@ -37,6 +37,11 @@ def start_source(start_cluster, tmp_path):
         shutil.rmtree(probe)
         return is_unchanged
 
+    def has_merged_segment():
+        """Loaded rows stay in the log for a second, during which two backups can be equal."""
+        return any(path.stat().st_size > 5 << 20 for path in source.directory.rglob("*.segment"))
+
+    wait_until(has_merged_segment, 60)
     wait_until(is_repeatable, 60)
     return source
 
