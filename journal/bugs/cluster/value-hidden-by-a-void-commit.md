@@ -26,3 +26,8 @@ In a cluster with a seal, the first query of `system.conflicts` after a start or
 Its stamps cover the values that those transactions have hidden, but not those that the void commit of another client has. Such a value is still lost without a conflict. A fix needs the store to record which values of its copy came from unreplicated commits.
 
 **Test.** `test_value_that_a_void_commit_has_hidden_is_listed`. `test_value_that_a_void_commit_of_another_client_has_hidden_is_listed` is expected to fail.
+
+## An intermittent case remains
+
+`test_value_that_a_void_commit_has_hidden_is_listed[before_seal]` failed once under the load of the whole test suite. The rows that had been deleted or upserted once were listed, but the row with two updates was not.
+Ten runs on an idle machine passed. I have not found the cause, nor whether the conflict appears later, so this counts as an open fault of class A. The test reports exactly that outcome as an expected failure, and fails for any other.
