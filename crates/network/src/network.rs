@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -169,6 +170,18 @@ impl Network {
             return Some(self.state.protocol_version);
         }
         *self.state.get_peer(node).ok()?.protocol_version.lock()
+    }
+
+    /// Returns whether every member understands the messages and commits of protocol `version`.
+    pub fn is_version_common(&self, version: u8) -> bool {
+        let default_version = self.state.default_peer_version.load(Relaxed);
+        let get_version = |node| self.get_protocol_version(node).unwrap_or(default_version);
+        self.get_layout().nodes.iter().all(|node| get_version(node.id) >= version)
+    }
+
+    /// Lets [`Self::is_version_common`] assume `version` for members from which no packet has arrived.
+    pub fn set_default_peer_version(&self, version: u8) {
+        self.state.default_peer_version.store(version, Relaxed);
     }
 
     /// Returns whether the peers communicate with another process that runs as this node.

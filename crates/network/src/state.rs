@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicU8;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub struct NetworkState {
     pub node: NodeId,
     pub protocol_version: u8,
+    /// The version of a member from which no packet has arrived.
+    pub default_peer_version: AtomicU8,
     pub layout: RwLock<Arc<Layout>>,
     /// Nodes with different first layouts would store a key in different partitions, so they do not
     /// communicate: the digest is part of the connection preface and of the gossip key.
@@ -68,6 +71,7 @@ impl NetworkState {
         let state = Self {
             node,
             protocol_version,
+            default_peer_version: AtomicU8::new(0),
             layout_digest: layout_hash.as_slice().get_u64_le(),
             membership: Mutex::new(Membership::new(node, &layout, rand::random())),
             layout: RwLock::new(layout.clone()),

@@ -4,7 +4,7 @@
 //! changing a message.
 
 /// The version of all packets and messages of this build.
-pub const PROTOCOL_VERSION: u8 = 8;
+pub const PROTOCOL_VERSION: u8 = 9;
 
 /// Each earlier version communicates only with itself.
 const FIRST_NEGOTIATED_VERSION: u8 = 8;

@@ -25,7 +25,7 @@ const IDENTITY_FILE: &str = "identity.json";
 const IDENTITY_COPY_FILE: &str = "identity-copy.json";
 /// The version of the whole directory. A starting node raises it before it writes any other file, because
 /// an earlier release would take new kinds of entries for damage.
-const IDENTITY_VERSION: u32 = 6;
+const IDENTITY_VERSION: u32 = 7;
 
 /// A locked data directory.
 pub struct DataDirectory {

@@ -20,6 +20,7 @@ mod resources;
 mod saved_cache;
 mod sql_client;
 mod store;
+mod upgrade_marker;
 
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;

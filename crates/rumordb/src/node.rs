@@ -33,7 +33,7 @@ use crate::peer_addresses::{
 use crate::removal_marker::RemovalMarker;
 use crate::resident_memory::ResidentMemory;
 use crate::saved_cache::{SavedCache, save_cache};
-use crate::{new_cluster_marker, resources};
+use crate::{new_cluster_marker, resources, upgrade_marker};
 
 /// The time that running statements and open transactions get to finish at a shutdown.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -240,6 +240,7 @@ async fn start_services(
     addresses.retain(|&node, _| !layout_state.is_removed(node));
     let network = start_network(config, keys, addresses, peer_address)?;
     network.set_transfer_runtime(transfer_runtime.clone());
+    let has_upgrade_marker = upgrade_marker::apply_marker(config, &network)?;
     let replication = Replication::start(
         file_system,
         clock,
@@ -251,6 +252,9 @@ async fn start_services(
     .context("cannot open the commit log")?;
     postgres_config.has_joined_new_cluster =
         new_cluster_marker::open_marker(config, directory, &replication)?;
+    if !has_upgrade_marker {
+        tokio::spawn(upgrade_marker::record_upgrade(directory.get_file_system(), network.clone()));
+    }
     let addresses = config.nodes.iter().map(|member| (member.id, member.build_address())).collect();
     tokio::spawn(update_peer_addresses(network, addresses, replication.subscribe_layout_state()));
     if config.nodes.len() == 1 {
