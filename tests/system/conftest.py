@@ -15,6 +15,8 @@ pytest_plugins = [
     "support.dbt",
     "support.disk_faults",
     "support.host_names",
+    "support.programs",
+    "support.shops",
     "support.stores",
 ]
 
@@ -33,5 +35,5 @@ def pytest_collection_modifyitems(items):
 def hide_previous_releases(request, monkeypatch):
     """Only the tests with the marker `upgrade` wait for the builds of the earlier releases."""
     if not request.node.get_closest_marker("upgrade"):
-        for variable in ("PREVIOUS_RUMORDB", "RUMORDB_629D09A"):
+        for variable in ("PREVIOUS_RUMORDB", "RUMORDB_B7BC9374", "RUMORDB_629D09A"):
             monkeypatch.delenv(variable, raising=False)

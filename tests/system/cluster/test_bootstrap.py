@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 import psycopg
@@ -22,6 +23,7 @@ from support.cluster import (
 )
 from support.connections import connect_with_token, try_connect
 from support.upgrades import (
+    RELEASE_0_2,
     assert_rows_at_all_nodes,
     start_previous_cluster,
     upgrade_nodes,
@@ -116,7 +118,7 @@ def test_node_of_a_new_cluster_takes_ddl_after_a_restart_in_a_partition(start_cl
 
 @pytest.mark.upgrade
 def test_upgraded_node_of_a_new_cluster_takes_ddl_after_a_second_restart(start_cluster):
-    cluster = start_previous_cluster(start_cluster)
+    cluster = start_previous_cluster(start_cluster, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     upgrade_nodes(cluster, 0)
     connect_with_token(cluster, 0).execute(CREATION)
@@ -128,8 +130,20 @@ def test_upgraded_node_of_a_new_cluster_takes_ddl_after_a_second_restart(start_c
     ("use_first_release", "node_count", "replaces_keys"),
     [
         pytest.param(nullcontext, 9, True, id="machines"),
-        pytest.param(use_previous_release, 3, True, id="older_machines", marks=pytest.mark.upgrade),
-        pytest.param(use_previous_release, 9, False, id="older_disks", marks=pytest.mark.upgrade),
+        pytest.param(
+            partial(use_previous_release, RELEASE_0_2),
+            3,
+            True,
+            id="older_machines",
+            marks=pytest.mark.upgrade,
+        ),
+        pytest.param(
+            partial(use_previous_release, RELEASE_0_2),
+            9,
+            False,
+            id="older_disks",
+            marks=pytest.mark.upgrade,
+        ),
     ],
 )
 def test_replaced_majority_refuses_ddl_after_a_restart(

@@ -1,5 +1,6 @@
 """Tokens, backups and data directories across a rolling upgrade."""
 
+import itertools
 import json
 import time
 from contextlib import nullcontext
@@ -19,10 +20,12 @@ from support.cluster import (
 from support.connections import connect_with_token
 from support.datasets import CREATE_SALE_IDS
 from support.lost_nodes import import_dead_node_log
+from support.node_states import wait_for_equal_digests
 from support.upgrades import (
     COMMIT_629D09A,
     CREATE_CARTS,
     PREVIOUS_RELEASE,
+    RELEASE_0_2,
     SELECT_CARTS,
     SHORTEN_PERIOD,
     assert_rows_at_all_nodes,
@@ -34,11 +37,36 @@ from support.upgrades import (
 CREATE_ROLE = f"CREATE ROLE clerk LOGIN PASSWORD '{ROLE_PASSWORD}'"
 GRANT = "GRANT INSERT ON sales TO clerk"
 REVOKE = "REVOKE INSERT ON sales FROM clerk"
+ROLLING_RELEASES = pytest.mark.parametrize(
+    "release", [PREVIOUS_RELEASE, RELEASE_0_2], ids=["previous", "b7bc9374"]
+)
+
+
+@pytest.mark.upgrade
+def test_nodes_of_both_releases_read_all_writes_and_converge(start_cluster):
+    """Each node writes in each phase of an upgrade that restarts one node at a time."""
+    cluster = start_previous_cluster(
+        start_cluster,
+        "CREATE TABLE sales (id int PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY, sold int)",
+    )
+    sale_ids = itertools.count(1)
+    for upgraded_index in range(3):
+        upgrade_nodes(cluster, upgraded_index)
+        for index in range(3):
+            sale_id = next(sale_ids)
+            cluster.run_statements(
+                f"INSERT INTO sales VALUES ({sale_id})",
+                "INSERT INTO stock VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET sold = stock.sold + 1",
+                index=index,
+            )
+        query = "SELECT count(*), min(sold) FROM sales, stock"
+        assert_rows_at_all_nodes(cluster, query, [(sale_id, sale_id)])
+        wait_for_equal_digests(cluster.connect(upgraded_index))
 
 
 @pytest.mark.upgrade
 def test_upgraded_majority_commits_no_expiry_before_the_last_node_is_upgraded(start_cluster):
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
+    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0, 1)
     upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 2)
     previous.execute("UPDATE carts SET used_at = now() WHERE id = 1")
@@ -50,8 +78,11 @@ def test_upgraded_majority_commits_no_expiry_before_the_last_node_is_upgraded(st
 
 
 @pytest.mark.upgrade
-def test_tokens_move_between_releases(start_cluster):
-    cluster = start_previous_cluster(start_cluster, "CREATE TABLE sales (id int PRIMARY KEY)")
+@ROLLING_RELEASES
+def test_tokens_move_between_releases(start_cluster, release):
+    cluster = start_previous_cluster(
+        start_cluster, "CREATE TABLE sales (id int PRIMARY KEY)", release=release
+    )
     upgrade_nodes(cluster, 0)
     upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
 
@@ -78,7 +109,11 @@ def test_tokens_move_between_releases(start_cluster):
 
 
 @pytest.mark.upgrade
-@pytest.mark.parametrize("release", [PREVIOUS_RELEASE, COMMIT_629D09A], ids=["previous", "629d09a"])
+@pytest.mark.parametrize(
+    "release",
+    [PREVIOUS_RELEASE, RELEASE_0_2, COMMIT_629D09A],
+    ids=["previous", "b7bc9374", "629d09a"],
+)
 def test_token_and_backup_of_an_earlier_release_open(start_cluster, tmp_path, release):
     """Only the token tells n1 of the table `items`, because n0 is cut off when it creates that."""
     cluster = start_previous_cluster(start_cluster, *CREATE_CARTS, release=release)
@@ -102,9 +137,10 @@ def test_token_and_backup_of_an_earlier_release_open(start_cluster, tmp_path, re
 
 
 @pytest.mark.upgrade
-def test_previous_release_refuses_an_upgraded_directory(start_cluster):
+@ROLLING_RELEASES
+def test_previous_release_refuses_an_upgraded_directory(start_cluster, release):
     """The new entries are only in the logs, because no checkpoint has replaced the manifest."""
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
+    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS, release=release)
     upgrade_nodes(cluster, 0, 1, 2)
     assert fetch_value(cluster.connect(), "SELECT count(*) FROM carts") == 4
     cluster.run_statements("TRUNCATE carts", "INSERT INTO carts VALUES (5, now(), 50)")
@@ -115,7 +151,7 @@ def test_previous_release_refuses_an_upgraded_directory(start_cluster):
         return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
     files = read_files()
-    with use_previous_release():
+    with use_previous_release(release):
         config_path, _ = get_node_paths(cluster, 0)
         result = run_rumordb("node", "--config", config_path, check=False, timeout_seconds=20)
     version = json.loads(files[directory / "identity.json"])["version"]
@@ -130,7 +166,10 @@ def test_previous_release_refuses_an_upgraded_directory(start_cluster):
 def test_refreshed_rows_stay_during_an_upgrade(start_cluster, case):
     """The older majority commits no expiry while n0 has another protocol version."""
     cluster = start_previous_cluster(
-        start_cluster, *CREATE_CARTS, "CREATE TABLE visits (id int PRIMARY KEY)"
+        start_cluster,
+        *CREATE_CARTS,
+        "CREATE TABLE visits (id int PRIMARY KEY)",
+        release=RELEASE_0_2,
     )
     upgrade_nodes(cluster, 0)
     upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
@@ -189,7 +228,9 @@ def test_upgrade_does_not_apply_a_lost_commit_that_was_repeated(
 @pytest.mark.upgrade
 def test_previous_release_accepts_a_token_if_the_roles_precede_the_upgrade(start_cluster):
     """n2 lags behind the origin of the roles when n0 stops, so n0 never learns that n2 has them."""
-    cluster = start_previous_cluster(start_cluster, "CREATE TABLE sales (id int PRIMARY KEY)")
+    cluster = start_previous_cluster(
+        start_cluster, "CREATE TABLE sales (id int PRIMARY KEY)", release=RELEASE_0_2
+    )
     cluster.run_statements("CREATE ROLE clerk", "GRANT SELECT ON sales TO clerk", index=1)
     cluster.partition_nodes(2)
     cluster.run_statements("INSERT INTO sales VALUES (1)", index=1)
@@ -226,6 +267,7 @@ def test_privilege_change_follows_its_token_after_a_restart_during_an_upgrade(
         start_cluster,
         "CREATE TABLE sales (id int PRIMARY KEY)",
         *setup,
+        release=RELEASE_0_2,
     )
     upgrade_nodes(cluster, 0, 1)
     cluster.partition_nodes(1)

@@ -17,6 +17,7 @@ from support.renames import (
 )
 from support.upgrades import (
     COMMIT_629D09A,
+    RELEASE_0_2,
     assert_rows_at_all_nodes,
     start_previous_cluster,
     upgrade_nodes,
@@ -45,7 +46,7 @@ SELECT_POLICY = "SELECT reloptions FROM pg_class WHERE relname = 'events'"
 @pytest.mark.parametrize("policy_index", [0, 1], ids=["upgraded", "older"])
 def test_creation_without_a_policy_keeps_its_rows_during_an_upgrade(start_cluster, policy_index):
     """Only n0 is upgraded. The node `policy_index` creates the table with a policy, and the other without."""
-    cluster = start_previous_cluster(start_cluster)
+    cluster = start_previous_cluster(start_cluster, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     connect_with_token(cluster, policy_index).execute(f"{CREATE_EVENTS} WITH {POLICY}")
     writer = connect_with_token(cluster, 1 - policy_index)
@@ -65,7 +66,7 @@ def test_creation_without_a_policy_keeps_its_rows_during_an_upgrade(start_cluste
 @pytest.mark.parametrize("node_indexes", [(0, 1), (1, 0)], ids=["older_last", "upgraded_last"])
 def test_later_reload_in_separate_commits_applies_after_an_upgrade(start_cluster, node_indexes):
     """Only n0 is upgraded while the script runs at each of `node_indexes`."""
-    cluster = start_previous_cluster(start_cluster, CREATE_PRICES)
+    cluster = start_previous_cluster(start_cluster, CREATE_PRICES, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     for run_number, index in enumerate(node_indexes, start=1):
         writer = connect_with_token(cluster, index)
@@ -85,7 +86,7 @@ def test_later_reload_in_separate_commits_applies_after_an_upgrade(start_cluster
 @pytest.mark.upgrade
 def test_later_first_load_at_an_older_node_applies_after_an_upgrade(start_cluster):
     """The `DROP` finds no table, so the commit of the older node equals a plain creation."""
-    cluster = start_previous_cluster(start_cluster)
+    cluster = start_previous_cluster(start_cluster, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     for index in (0, 1):
         connect_with_token(cluster, index).execute(
@@ -150,7 +151,7 @@ def test_upgrade_keeps_the_grants_of_a_losing_replacement_of_a_view(start_cluste
 )
 def test_later_reload_wins_during_an_upgrade(start_cluster, node_order):
     """Only node 0 is upgraded. A table is truncated and reloaded at the nodes of `node_order`."""
-    with use_previous_release():
+    with use_previous_release(RELEASE_0_2):
         cluster = start_cluster()
         cluster.run_statements("CREATE TABLE prices (version int PRIMARY KEY)")
     cluster.restart_nodes(0)
@@ -179,7 +180,9 @@ def test_later_reload_wins_during_an_upgrade(start_cluster, node_order):
 )
 def test_later_reload_applies_after_an_upgrade(start_cluster, script_name, node_indexes):
     """Only n0 is upgraded while the script runs at each of `node_indexes`. An insert follows the second run."""
-    cluster = start_previous_cluster(start_cluster, CREATE_NAMED_PRICES.format(name="prices"))
+    cluster = start_previous_cluster(
+        start_cluster, CREATE_NAMED_PRICES.format(name="prices"), release=RELEASE_0_2
+    )
     upgrade_nodes(cluster, 0)
     for run_number, index in enumerate(node_indexes, start=1):
         writer = connect_with_token(cluster, index)
@@ -225,7 +228,7 @@ def test_upgrade_keeps_the_policy_of_equal_concurrent_creations(start_cluster, h
 @pytest.mark.parametrize("is_cut_off", [True, False], ids=["cut_off", "control"])
 def test_table_without_a_policy_keeps_its_rows_after_an_upgrade(start_cluster, is_cut_off):
     """A node that is upgraded while it is cut off does not know the versions of its peers."""
-    cluster = start_previous_cluster(start_cluster)
+    cluster = start_previous_cluster(start_cluster, release=RELEASE_0_2)
     if is_cut_off:
         cluster.partition_nodes(0)
         cluster.restart_nodes(0)
@@ -248,7 +251,7 @@ def test_table_without_a_policy_keeps_its_rows_after_an_upgrade(start_cluster, i
 @pytest.mark.parametrize("renaming_index", [1, 0], ids=["older_rename", "control"])
 def test_row_from_before_a_rename_during_an_upgrade_is_listed(start_cluster, renaming_index):
     """Only n0 is upgraded, so the writer and the job cannot see each other."""
-    cluster = start_previous_cluster(start_cluster, FILLED_ROTATION_SETUP)
+    cluster = start_previous_cluster(start_cluster, FILLED_ROTATION_SETUP, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     writer = connect_with_token(cluster, 1 - renaming_index)
     job = connect_with_token(cluster, renaming_index)
@@ -266,7 +269,9 @@ def test_row_from_before_a_rename_during_an_upgrade_is_listed(start_cluster, ren
 @pytest.mark.upgrade
 @pytest.mark.parametrize("has_drop", [True, False], ids=["unrelated_drop", "control"])
 def test_plain_creation_at_an_older_node_keeps_a_load(start_cluster, has_drop):
-    cluster = start_previous_cluster(start_cluster, "CREATE TABLE scratch (id int)")
+    cluster = start_previous_cluster(
+        start_cluster, "CREATE TABLE scratch (id int)", release=RELEASE_0_2
+    )
     upgrade_nodes(cluster, 0)
     definition = "prices (id int PRIMARY KEY)"
     connect_with_token(cluster, 0).execute(
@@ -289,7 +294,7 @@ def test_plain_creation_at_an_older_node_keeps_a_load(start_cluster, has_drop):
 @pytest.mark.upgrade
 @pytest.mark.parametrize("altering_index", [1, 0], ids=["older", "control"])
 def test_policy_after_equal_creations_survives_an_upgrade(start_cluster, altering_index):
-    cluster = start_previous_cluster(start_cluster)
+    cluster = start_previous_cluster(start_cluster, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     for index in (0, 1):
         connection = connect_with_token(cluster, index)

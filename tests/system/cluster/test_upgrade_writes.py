@@ -26,6 +26,7 @@ from support.node_states import fetch_unequal_partitions, wait_for_down_nodes
 from support.upgrades import (
     COMMIT_629D09A,
     CREATE_CARTS,
+    RELEASE_0_2,
     SELECT_CARTS,
     SHORTEN_PERIOD,
     assert_rows_at_all_nodes,
@@ -38,7 +39,7 @@ from support.upgrades import (
 def start_mixed_cluster(start_cluster, statements=CREATE_CARTS):
     """Start n0 with release 0.2.0, and n1 and n2 with commit 629d09a."""
     cluster = start_previous_cluster(start_cluster, *statements, release=COMMIT_629D09A)
-    with use_previous_release():
+    with use_previous_release(RELEASE_0_2):
         upgrade_nodes(cluster, 0)
     return cluster
 
@@ -62,9 +63,9 @@ def test_deleted_conflict_stays_deleted_after_an_upgrade(start_cluster, write):
 def test_writes_keep_their_order_after_an_upgrade_with_timestamps_that_are_ahead(start_cluster):
     """The previous release has no clock file, so each upgraded node starts from the stored timestamps."""
     cluster = start_previous_cluster(
-        start_cluster, "CREATE TABLE orders (id int PRIMARY KEY, state text)"
+        start_cluster, "CREATE TABLE orders (id int PRIMARY KEY, state text)", release=RELEASE_0_2
     )
-    with use_previous_release():
+    with use_previous_release(RELEASE_0_2):
         restart_with_clock_offset(cluster, 2, 86_400)
         cluster.run_statements("INSERT INTO orders VALUES (1, 'new')", index=2)
         cluster.restart_nodes(2)
@@ -243,6 +244,7 @@ def test_deletion_during_an_upgrade_has_seen_the_writes_of_its_token(start_clust
         "CREATE TABLE carts (id int PRIMARY KEY, used_at timestamptz NOT NULL, count int)"
         " WITH (retention_column = used_at, retention_period = '1 year')",
         "INSERT INTO carts VALUES (1, now())",
+        release=RELEASE_0_2,
     )
     upgrade_nodes(cluster, 0)
     upgraded, previous = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
@@ -264,7 +266,7 @@ def test_deletion_during_an_upgrade_has_seen_the_writes_of_its_token(start_clust
 @pytest.mark.upgrade
 def test_vacuum_erases_the_copy_of_a_concurrently_deleted_row(start_cluster):
     """The DELETE has seen `item_count`, and the UPDATE does not assign it."""
-    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS)
+    cluster = start_previous_cluster(start_cluster, *CREATE_CARTS, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     connect_with_token(cluster, 0).execute("UPDATE carts SET used_at = now() WHERE id = 1")
     connect_with_token(cluster, 1).execute("DELETE FROM carts WHERE id = 1")

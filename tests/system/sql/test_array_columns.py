@@ -10,7 +10,12 @@ from support.cluster import fetch_rows, get_dsn, run_rumordb
 from support.conflicts import run_concurrently
 from support.loading import back_up_and_restore, load_file
 from support.stores import start_editing_shop, wait_for_rows, wait_until_complete
-from support.upgrades import assert_rows_at_all_nodes, start_previous_cluster, upgrade_nodes
+from support.upgrades import (
+    RELEASE_0_2,
+    assert_rows_at_all_nodes,
+    start_previous_cluster,
+    upgrade_nodes,
+)
 
 COLUMNS = "(id int PRIMARY KEY, tags text[], sizes int[], times timestamptz[])"
 VALUES = (
@@ -118,6 +123,7 @@ def test_table_and_view_of_the_previous_release_take_arrays(start_cluster):
         "CREATE TABLE notes (id int PRIMARY KEY, note text)",
         "INSERT INTO notes VALUES (1, 'green tea'), (2, NULL)",
         view,
+        release=RELEASE_0_2,
     )
     upgrade_nodes(cluster, 0, 1, 2)
     cluster.run_statements(

@@ -12,7 +12,12 @@ from support.cluster import fetch_rows
 from support.conflicts import run_concurrently
 from support.loading import back_up_and_restore, load_file
 from support.stores import start_editing_shop, wait_for_rows, wait_until_complete
-from support.upgrades import assert_rows_at_all_nodes, start_previous_cluster, upgrade_nodes
+from support.upgrades import (
+    RELEASE_0_2,
+    assert_rows_at_all_nodes,
+    start_previous_cluster,
+    upgrade_nodes,
+)
 
 COLUMNS = "(id int PRIMARY KEY, payload jsonb, raw json)"
 WRITTEN, NORMALIZED = '{"b":1e1,  "a":"\\u00e4"}', '{"a": "ä", "b": 10}'
@@ -126,6 +131,7 @@ def test_table_of_the_previous_release_gains_a_document_column(start_cluster):
         start_cluster,
         "CREATE TABLE documents (id int PRIMARY KEY, raw text)",
         f"INSERT INTO documents VALUES (1, '{WRITTEN}'), (2, NULL)",
+        release=RELEASE_0_2,
     )
     upgrade_nodes(cluster, 0, 1, 2)
     cluster.run_statements(

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import connect_with_token, run_until_visible
-from support.upgrades import start_previous_cluster, upgrade_nodes
+from support.upgrades import RELEASE_0_2, start_previous_cluster, upgrade_nodes
 
 SALE_COUNT, ITEM_COUNT = 1_200_000, 30_000
 START_TIME = datetime(2026, 1, 1)
@@ -231,7 +231,7 @@ def has_index(connection, column_name):
 def test_index_of_an_earlier_release_is_built_only_after_reindex(start_cluster):
     create_table, insert_rows = CREATE_CARDS
     statements = (create_table, "CREATE INDEX old_index ON cards (old_code)")
-    cluster = start_previous_cluster(start_cluster, *statements, node_count=1)
+    cluster = start_previous_cluster(start_cluster, *statements, node_count=1, release=RELEASE_0_2)
     upgrade_nodes(cluster, 0)
     connection = cluster.connect()
     connection.execute(insert_rows)

@@ -70,6 +70,12 @@ def read_process_file(process_id, name):
         return ""
 
 
+def read_panic_messages(directory):
+    """Return the lines that report a panic in the logs in `directory`."""
+    logs = (path.read_text(errors="replace") for path in directory.glob("*.log"))
+    return [line for log in logs for line in log.splitlines() if "panicked" in line]
+
+
 class Cluster:
     """A local cluster whose nodes are addressed by index.
 
@@ -211,13 +217,14 @@ class Cluster:
                     self.kill_nodes(index)
 
     def close(self):
-        """Kill the nodes and remove their data directories. The logs stay in `directory`/logs."""
+        """Kill the nodes and remove their data directories. The logs stay in `directory`/logs, and must have no panic."""
         self.kill_nodes()
         self.is_closed.set()
         for connection in self.connections:
             connection.close()
         for node in self.nodes:
             shutil.rmtree(node["data_directory"], ignore_errors=True)
+        assert read_panic_messages(self.directory / "logs") == []
 
 
 @pytest.fixture
@@ -342,3 +349,15 @@ def pause_node(cluster, index):
         yield
     finally:
         os.kill(process_id, signal.SIGCONT)
+
+
+def start_small_cluster(start_cluster, *statements, node_count=3):
+    cluster = start_cluster(node_count=node_count, memory_mib=256, thread_count=1)
+    cluster.run_statements(*statements)
+    return cluster
+
+
+def run_admin_at_node(cluster, command, *arguments, index=0, **options):
+    """Run `rumordb admin COMMAND` through node `index`."""
+    location = ["--data-dir", cluster.directory, "--dsn", cluster.nodes[index]["dsn"]]
+    return run_rumordb("admin", command, *location, *arguments, **options)

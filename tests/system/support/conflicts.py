@@ -115,3 +115,29 @@ def run_concurrently(start_cluster, setup, earlier_statement, later_statement):
 
 def fetch_conflicts(connection):
     return fetch_rows(connection, "SELECT kind, lost_values::text FROM system.conflicts")
+
+
+def count_matching_conflicts(connection, condition="true"):
+    return fetch_value(connection, f"SELECT count(*) FROM system.conflicts WHERE {condition}")
+
+
+def list_lost_values(connection, column, key=None):
+    """Return the values of `column` in the lost_values of the conflicts, of the row with id=`key` if that is given."""
+    rows = fetch_rows(connection, "SELECT primary_key, lost_values FROM system.conflicts")
+    return [
+        json.loads(lost).get(column)
+        for primary_key, lost in rows
+        if key in (None, json.loads(primary_key)["id"])
+    ]
+
+
+def assert_value_is_current_or_listed(connection, table, column, key, value):
+    current_values = [
+        row[0] for row in fetch_rows(connection, f"SELECT {column} FROM {table} WHERE id = {key}")
+    ]
+    conflicts = fetch_rows(
+        connection, "SELECT primary_key, kind, lost_values, winning_values FROM system.conflicts"
+    )
+    assert value in current_values + list_lost_values(connection, column, key), (
+        f"the acknowledged {column}={value!r} of id={key} is neither in the row ({current_values}) nor in lost_values: {conflicts}"
+    )

@@ -2,12 +2,13 @@
 
 import asyncio
 import time
+from contextlib import suppress
 
 import asyncpg
 import psycopg
 import sqlalchemy
 
-from support.cluster import fetch_rows, fetch_value
+from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
 
 WAIT_UNTIL_VISIBLE = "CALL rumordb.wait_until_visible()"
 FEATURE_NOT_SUPPORTED = "0A000"
@@ -82,9 +83,9 @@ def connect_with_notices(cluster, index, role=None, has_token=False):
     return connection, notices
 
 
-def connect_with_token(cluster, index):
+def connect_with_token(cluster, index, token=""):
     connection = cluster.connect(index)
-    connection.execute("SET rumordb.session_token = ''")
+    connection.execute(f"SET rumordb.session_token = '{token}'")
     return connection
 
 
@@ -156,3 +157,55 @@ def connect_separate_client(cluster, index):
     connection = cluster.connect(index)
     connection.execute("SET rumordb.session_token = ''")
     return connection
+
+
+def create_ordinary_role(cluster, name="analyst"):
+    """Create the role `name` without privileges, and return a connection of it."""
+    cluster.run_statements(f"CREATE USER {name} PASSWORD '{ROLE_PASSWORD}'")
+    return cluster.connect(role=name)
+
+
+def try_statement(connection, statement):
+    """Return the rows of `statement`, or the psycopg.Error that it raises."""
+    try:
+        cursor = connection.execute(statement)
+        return cursor.fetchall() if cursor.description else []
+    except psycopg.Error as error:
+        return error
+
+
+def poll_predicate(predicate, timeout_seconds):
+    """Return whether `predicate` becomes true within `timeout_seconds`."""
+    with suppress(AssertionError):
+        return wait_until(predicate, timeout_seconds)
+    return False
+
+
+def connect_to_process(process, dsn, log_path):
+    def try_connect():
+        assert process.poll() is None, f"the process has exited: {log_path.read_text()[-300:]}"
+        with suppress(psycopg.OperationalError):
+            return psycopg.connect(dsn, autocommit=True, connect_timeout=5)
+
+    return wait_until(try_connect, 40, "the process accepts a connection")
+
+
+def execute_unless_unsupported(connection, statement, parameters=None):
+    """Return the cursor of `statement`, or None if it fails with 0A000, which is a correct outcome."""
+    try:
+        return connection.execute(statement, parameters)
+    except psycopg.errors.FeatureNotSupported:
+        return None
+
+
+def get_sqlstate(connection, statement):
+    """Return the SQLSTATE with which `statement` fails, or None if it succeeds."""
+    try:
+        connection.execute(statement)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return None
+
+
+def count_visible_rows(connection, table):
+    return fetch_value(connection, f"SELECT count(*) FROM {table}")

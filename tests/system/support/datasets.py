@@ -188,3 +188,16 @@ def sales_connection(start_cluster):
 def fetch_references(connection, body, reference_count):
     references = " UNION ALL ".join(["SELECT * FROM shared"] * reference_count)
     return fetch_rows(connection, f"WITH shared AS ({body}) {references}")
+
+
+@pytest.fixture
+def default_cluster(start_cluster):
+    return start_cluster()
+
+
+@pytest.fixture
+def unprepared_connection(default_cluster):
+    return default_cluster.connect(prepare_threshold=None)
+
+
+CREATE_ITEM_PRICES = "CREATE TABLE items (id int PRIMARY KEY, price int)"

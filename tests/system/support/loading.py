@@ -81,3 +81,11 @@ def run_during_drain(cluster, arguments, is_drained):
 def load_file_with_settings(cluster, table_name, path, **settings):
     dsn = make_conninfo(cluster.nodes[0]["dsn"], **settings)
     return run_rumordb("load", "--dsn", dsn, "--table", table_name, path, check=False)
+
+
+def write_backup(cluster, directory, *options, check=True):
+    return run_rumordb("backup", "--dsn", get_dsn(cluster), *options, directory, check=check)
+
+
+def restore_backup(cluster, directory, *options):
+    return run_rumordb("restore", "--dsn", get_dsn(cluster), *options, directory)

@@ -26,6 +26,7 @@ from support.node_states import (
     count_down_nodes,
     wait_for_down_nodes,
     wait_for_node_state,
+    wait_for_unavailable_count,
     wait_for_up_counts,
 )
 
@@ -297,3 +298,10 @@ def heal_cluster(cluster, *connections):
         wait_for_down_nodes(connection, 0)
     for connection in connections:
         connection.execute("CALL rumordb.wait_until_visible()")
+
+
+def cut_off_last_node(cluster):
+    last_index = cluster.node_count - 1
+    cluster.partition_nodes(last_index)
+    wait_for_unavailable_count(cluster, last_index, last_index)
+    wait_for_unavailable_count(cluster, 0, 1)

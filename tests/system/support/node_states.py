@@ -1,7 +1,7 @@
 """The states and replicas that the system tables report."""
 
 from support.cluster import fetch_rows, fetch_value, wait_until
-from support.connections import connect_observer
+from support.connections import connect_observer, connect_with_token
 
 
 def wait_for_node_state(connection, name, state):
@@ -56,3 +56,21 @@ def wait_for_down_nodes(connection, node_count):
 def fetch_unequal_partitions(connection):
     query = "SELECT partition_id FROM system.replicas GROUP BY 1 HAVING count(DISTINCT digest) > 1"
     return fetch_rows(connection, query)
+
+
+def wait_for_unavailable_count(cluster, index, expected_count):
+    with connect_with_token(cluster, index) as connection:
+        query = "SELECT count(*) FROM system.nodes WHERE state <> 'up'"
+        wait_until(
+            lambda: fetch_value(connection, query) == expected_count,
+            60,
+            f"n{index} reports {expected_count} nodes that are not up",
+        )
+
+
+def wait_for_down_count(connection, expected_count):
+    query = "SELECT count(*) FROM system.nodes WHERE state = 'down'"
+    wait_until(
+        lambda: fetch_value(connection, query) == expected_count,
+        description=f"{expected_count} nodes are down",
+    )

@@ -6,12 +6,20 @@ import re
 import socket
 import subprocess
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 
-from support.cluster import fetch_rows, fetch_value, get_binary_path, run_admin, wait_until
+from support.cluster import (
+    fetch_rows,
+    fetch_value,
+    get_binary_path,
+    read_panic_messages,
+    run_admin,
+    wait_until,
+)
 
 TIMEOUT_SECONDS = 120
 SHOP_SETUP = (
@@ -46,6 +54,13 @@ class Link:
         self.large_request = None
         # While this is true, only the connection with the store's changes makes progress after a large entry.
         self.drops_large_requests = False
+        # While this is cleared, the link delays all bytes.
+        self.is_flowing = threading.Event()
+        self.is_flowing.set()
+        # If this is true, the next read of over 2,000 bytes clears `is_flowing`.
+        self.stalls_at_large_request = False
+        # The time between the last bytes of a connection and its FIN.
+        self.close_delay_seconds = 0
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def accept_connections(self):
@@ -64,6 +79,8 @@ class Link:
             client.close()
             return
         self.sockets += [client, server]
+        for connection in (client, server):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         for arguments in [(client, server, True), (server, client, False)]:
             threading.Thread(target=self.copy_bytes, args=arguments, daemon=True).start()
 
@@ -76,8 +93,13 @@ class Link:
                 if is_large_request and self.large_request:
                     self.drops_responses = True
                     self.large_request.set()
+                if self.stalls_at_large_request and len(data) > 2000:
+                    self.stalls_at_large_request = False
+                    self.is_flowing.clear()
+                self.is_flowing.wait()
                 if is_request or not self.drops_responses:
                     target.sendall(data)
+        time.sleep(self.close_delay_seconds)
         with suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
 
@@ -94,7 +116,12 @@ class Link:
 
     def close(self):
         self.set_state(False)
+        self.is_flowing.set()
         self.listener.close()
+
+
+def get_sql_address(node):
+    return node["address"], int(psycopg.conninfo.conninfo_to_dict(node["dsn"])["port"])
 
 
 class Store:
@@ -106,12 +133,7 @@ class Store:
         run_admin(cluster, "add-store", *options)
         self.dsn = json.loads((directory / "store.json").read_text())["dsn"]
         self.data_directory, self.config_path = directory / "data", directory / "store.toml"
-        ports = [
-            int(psycopg.conninfo.conninfo_to_dict(node["dsn"])["port"]) for node in cluster.nodes
-        ]
-        self.links = [
-            Link((node["address"], port)) for node, port in zip(cluster.nodes, ports, strict=True)
-        ]
+        self.links = [Link(get_sql_address(node)) for node in cluster.nodes]
         gateways = json.dumps([link.address for link in self.links])
         text = re.sub(
             r"gateways = \[.*?\]",
@@ -151,16 +173,37 @@ class Store:
         for index, link in sorted(enumerate(self.links), key=lambda pair: pair[0] in indexes):
             link.set_state(index in indexes)
 
-    def wait_until_forwarded(self):
+    def set_gateways(self, cluster):
+        """Let new connections of the links reach the nodes of `cluster`."""
+        for index, link in enumerate(self.links):
+            link.target_address = get_sql_address(cluster.nodes[index % len(cluster.nodes)])
+
+    def get_status(self):
+        """Return pending_count, gateway, copy_updated_at and error of system.outbox."""
+        with self.connect() as till:
+            query = "SELECT pending_count, gateway, copy_updated_at, error FROM system.outbox"
+            return fetch_rows(till, query)[0]
+
+    def wait_until_forwarded(self, timeout_seconds=TIMEOUT_SECONDS):
         """Wait until the cluster has replicated all transactions of the store."""
         with self.connect() as till:
             query = "SELECT pending_count, gateway IS NOT NULL FROM system.outbox"
-            wait_for_rows(till, query, [(0, True)])
+            wait_for_rows(till, query, [(0, True)], timeout_seconds)
+
+    def wait_for_copy_updates(self, update_count=3, timeout_seconds=60):
+        """Wait until copy_updated_at has changed `update_count` times."""
+        deadline, last_time = time.monotonic() + timeout_seconds, self.get_status()[2]
+        while update_count > 0:
+            time.sleep(0.2)
+            status = self.get_status()
+            assert time.monotonic() < deadline, f"system.outbox after {timeout_seconds} s: {status}"
+            update_count, last_time = update_count - (status[2] != last_time), status[2]
 
     def close(self):
         self.kill()
         for resource in self.connections + self.links:
             resource.close()
+        assert read_panic_messages(self.directory) == []
 
 
 @pytest.fixture
@@ -204,7 +247,7 @@ def start_editing_shop(
     return cluster, store, cluster.connect(node_count - 1), start_store(store)
 
 
-def wait_for_rows(connection, query, expected_rows):
+def wait_for_rows(connection, query, expected_rows, timeout_seconds=TIMEOUT_SECONDS):
     """Repeat `query` until it returns `expected_rows`. An error of the statement counts as another result."""
     results = []
 
@@ -216,7 +259,7 @@ def wait_for_rows(connection, query, expected_rows):
         return results == [expected_rows]
 
     try:
-        wait_until(has_rows, TIMEOUT_SECONDS)
+        wait_until(has_rows, timeout_seconds)
     except AssertionError:
         pytest.fail(f"{query} returned {results[0]!r:.2000} instead of {expected_rows!r:.2000}")
 

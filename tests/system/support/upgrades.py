@@ -8,9 +8,11 @@ import pytest
 from support.cluster import fetch_rows, wait_until
 from support.connections import connect_with_token, fetch_rows_or_sqlstate, poll_until
 
-# The environment variables with the paths of the binaries. Nodes of commit 629d09a are all stopped
-# before an upgrade, so that binary only writes stored data.
-PREVIOUS_RELEASE, COMMIT_629D09A = "PREVIOUS_RUMORDB", "RUMORDB_629D09A"
+# The environment variables with the paths of the binaries. Nodes of the previous release communicate with
+# upgraded ones, and those of release 0.2.0 treat them as down. Nodes of commit 629d09a are all stopped before
+# an upgrade, so that binary only writes stored data.
+PREVIOUS_RELEASE = "PREVIOUS_RUMORDB"
+RELEASE_0_2, COMMIT_629D09A = "RUMORDB_B7BC9374", "RUMORDB_629D09A"
 CREATE_CARTS = (
     "CREATE TABLE carts (id int PRIMARY KEY, used_at timestamptz NOT NULL, item_count int)",
     "ALTER TABLE carts SET (retention_column = used_at, retention_period = '1000 years')",

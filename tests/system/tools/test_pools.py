@@ -1,10 +1,7 @@
 """Connection pools and PgBouncer."""
 
-import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from urllib.parse import urlparse
 
 import psycopg
 import pytest
@@ -12,45 +9,17 @@ from support.cluster import fetch_rows, fetch_value, run_rumordb, wait_until
 
 CREATION = "CREATE TABLE orders (id int PRIMARY KEY, status text)"
 SET_TOKEN = "SET rumordb.session_token = ''"
-PGBOUNCER_PORT = 6432
 SERVER_CONNECTION_COUNT = 3
 
 
-@pytest.fixture
-def start_pgbouncer(tmp_path):
-    """A function that starts PgBouncer before all nodes of a cluster, and returns its DSN without a database.
-
-    The nodes refuse the database name `alias`, so a client with that name cannot bypass PgBouncer.
-    """
-    with ExitStack() as cleanup:
-
-        def start_process(cluster, pool_mode):
-            urls = [urlparse(node["dsn"]) for node in cluster.nodes]
-            server = (
-                f"host={','.join(url.hostname for url in urls)} port={urls[0].port} dbname=rumordb "
-                f"user={urls[0].username} password={urls[0].password}"
-            )
-            config_path = tmp_path / "pgbouncer.ini"
-            config_path.write_text(
-                f"[databases]\nalias = {server}\nrumordb = {server}\n"
-                f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {PGBOUNCER_PORT}\n"
-                f"unix_socket_dir =\nauth_type = any\npool_mode = {pool_mode}\n"
-                f"default_pool_size = {SERVER_CONNECTION_COUNT}\nserver_round_robin = 1\n"
-            )
-            # PgBouncer refuses to run as root. In a new user namespace it has no privileges.
-            process = subprocess.Popen(["unshare", "--user", "pgbouncer", config_path])
-            cleanup.callback(process.wait)
-            cleanup.callback(process.kill)
-
-            def is_listening():
-                assert process.poll() is None, f"PgBouncer exited with status {process.returncode}"
-                with socket.socket() as probe:
-                    return probe.connect_ex(("127.0.0.1", PGBOUNCER_PORT)) == 0
-
-            wait_until(is_listening, description="PgBouncer accepts connections")
-            return f"postgresql://{urls[0].username}:{urls[0].password}@127.0.0.1:{PGBOUNCER_PORT}"
-
-        yield start_process
+def start_cluster_pool(start_pgbouncer, cluster, pool_mode):
+    """Start PgBouncer before all nodes of `cluster`, and return its DSN without a database."""
+    hosts = ",".join(node["address"] for node in cluster.nodes)
+    server_dsn = psycopg.conninfo.make_conninfo(cluster.nodes[0]["dsn"], host=hosts)
+    dsn = start_pgbouncer(
+        server_dsn, pool_mode, SERVER_CONNECTION_COUNT, "server_round_robin = 1\n"
+    )
+    return dsn.removesuffix("/rumordb")
 
 
 def connect_pooled(dsn):
@@ -204,7 +173,7 @@ def test_token_does_not_reach_the_next_client_of_pgbouncer(
 ):
     cluster = start_cluster()
     cluster.run_statements(CREATION)
-    dsn = start_pgbouncer(cluster, pool_mode)
+    dsn = start_cluster_pool(start_pgbouncer, cluster, pool_mode)
     run_on_each_server_connection(
         dsn, f"SELECT set_config('rumordb.session_token', '', {is_local})"
     )
@@ -217,7 +186,7 @@ def test_load_backup_and_restore_leave_no_state_in_pgbouncer(
 ):
     cluster, row_count = start_cluster(), 300_000
     cluster.run_statements(CREATION)
-    dsn = start_pgbouncer(cluster, pool_mode)
+    dsn = start_cluster_pool(start_pgbouncer, cluster, pool_mode)
     paths = [tmp_path / f"orders{index}.csv" for index in range(6)]
     for index, path in enumerate(paths):
         keys = range(index, row_count, len(paths))
@@ -241,7 +210,7 @@ def test_load_backup_and_restore_leave_no_state_in_pgbouncer(
 def test_lost_update_in_a_transaction_is_listed_behind_pgbouncer(start_cluster, start_pgbouncer):
     cluster = start_cluster()
     cluster.run_statements(CREATION, "INSERT INTO orders VALUES (1, 'new')")
-    dsn = start_pgbouncer(cluster, "transaction")
+    dsn = start_cluster_pool(start_pgbouncer, cluster, "transaction")
     with connect_pooled(dsn) as first, connect_pooled(dsn) as second:
         for connection in (first, second):
             connection.execute("BEGIN; SELECT status FROM orders WHERE id = 1")
@@ -268,7 +237,7 @@ def test_update_of_an_own_insert_is_no_conflict_after_a_scan_of_another_client(
         "CREATE TABLE orders (store int, id int, status text, PRIMARY KEY (store, id))",
         "INSERT INTO orders VALUES (1, 0, 'paid')",
     )
-    dsn = start_pgbouncer(cluster, "transaction")
+    dsn = start_cluster_pool(start_pgbouncer, cluster, "transaction")
     run_on_each_server_connection(dsn, query)
     with connect_pooled(dsn) as connection:
         for key in range(1, SERVER_CONNECTION_COUNT + 1):
@@ -289,7 +258,7 @@ def test_load_continues_after_a_node_is_killed(
     connection = cluster.connect(0)
     dsn = cluster.nodes[0]["dsn"]
     if is_pooled:
-        dsn = f"{start_pgbouncer(cluster, 'transaction')}/alias"
+        dsn = f"{start_cluster_pool(start_pgbouncer, cluster, 'transaction')}/alias"
     path = tmp_path / "orders.csv"
     path.write_text("id,status\n" + "".join(f"{key},new\n" for key in range(row_count)))
     query = "SELECT node FROM pg_stat_activity WHERE query LIKE 'COPY%' AND state = 'active' AND node <> 'n0'"

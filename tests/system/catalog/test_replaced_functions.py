@@ -1,0 +1,35 @@
+"""Replacing a function that a materialized view calls."""
+
+import psycopg
+import pytest
+from support.cluster import fetch_value
+
+
+def assert_materialized_view_refuses_now(statements, start_cluster):
+    """One of `statements`, or the query of the materialized view `report`, must fail with SQLSTATE 0A000 or 2BP01."""
+    connection = start_cluster(node_count=1).connect()
+    connection.execute(
+        "CREATE FUNCTION get_bound() RETURNS timestamptz LANGUAGE sql STABLE AS $$SELECT TIMESTAMPTZ '2026-01-01 00:00:00+00'$$"
+    )
+    try:
+        for statement in statements:
+            connection.execute(statement)
+        values = [fetch_value(connection, "SELECT bound FROM report") for _ in range(2)]
+    except (psycopg.errors.FeatureNotSupported, psycopg.errors.DependentObjectsStillExist):
+        return
+    assert values[0] == values[1], "the materialized view evaluates now() for each query"
+
+
+CREATE_REPORT = "CREATE MATERIALIZED VIEW report AS SELECT get_bound() AS bound"
+
+
+REPLACE_FUNCTION = "CREATE OR REPLACE FUNCTION get_bound() RETURNS timestamptz LANGUAGE sql STABLE AS $$SELECT now()$$"
+
+
+@pytest.mark.xfail(strict=True, reason="the views of a replaced function are not checked")
+def test_materialized_view_refuses_now_in_replaced_function(start_cluster):
+    assert_materialized_view_refuses_now([CREATE_REPORT, REPLACE_FUNCTION], start_cluster)
+
+
+def test_materialized_view_refuses_now_in_replaced_function_control(start_cluster):
+    assert_materialized_view_refuses_now([REPLACE_FUNCTION, CREATE_REPORT], start_cluster)

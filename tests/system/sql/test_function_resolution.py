@@ -1,0 +1,70 @@
+"""A call runs the function that its author meant."""
+
+import pytest
+from support.connections import execute_unless_unsupported
+
+
+def assert_defined_function_is_called(connection, name, definition, arguments, expected_values):
+    connection.execute("CREATE TABLE customers (id int PRIMARY KEY, born_on date, points int)")
+    connection.execute("INSERT INTO customers VALUES (1, '1990-05-17', 7), (2, '2001-11-30', 0)")
+    if execute_unless_unsupported(connection, f"CREATE FUNCTION {name} {definition}"):
+        cursor = execute_unless_unsupported(
+            connection, f"SELECT {name}({arguments})::text FROM customers ORDER BY 1"
+        )
+        assert cursor is None or [row[0] for row in cursor] == expected_values
+
+
+AGE_FUNCTION = (
+    "(born_on date) RETURNS int LANGUAGE sql RETURN 2030 - extract(year FROM born_on)::int",
+    "born_on",
+    ["29", "40"],
+)
+
+
+MAXIMUM_FUNCTION = (
+    "(a int, b int) RETURNS int LANGUAGE sql RETURN greatest(a, b)",
+    "id, points",
+    ["2", "7"],
+)
+
+
+@pytest.mark.xfail(strict=True, reason="a built-in function always wins")
+def test_defined_function_with_exact_types_precedes_a_builtin_that_needs_a_cast(
+    unprepared_connection,
+):
+    assert_defined_function_is_called(unprepared_connection, "age", *AGE_FUNCTION)
+
+
+def test_defined_function_with_exact_types_precedes_a_builtin_that_needs_a_cast_control(
+    unprepared_connection,
+):
+    assert_defined_function_is_called(unprepared_connection, "compute_age", *AGE_FUNCTION)
+
+
+@pytest.mark.xfail(strict=True, reason="a built-in function always wins")
+def test_defined_function_precedes_an_aggregate_that_postgresql_lacks(unprepared_connection):
+    assert_defined_function_is_called(unprepared_connection, "max_by", *MAXIMUM_FUNCTION)
+
+
+def test_defined_function_precedes_an_aggregate_that_postgresql_lacks_control(
+    unprepared_connection,
+):
+    assert_defined_function_is_called(unprepared_connection, "choose_maximum", *MAXIMUM_FUNCTION)
+
+
+def assert_tied_extremes(connection, type_name):
+    connection.execute(f"CREATE TABLE scores (id int PRIMARY KEY, day int, score {type_name})")
+    connection.execute("INSERT INTO scores VALUES (1, 1, '9'), (2, 1, '10')")
+    cursor = execute_unless_unsupported(
+        connection, "SELECT max_by(score, day)::text, min_by(score, day)::text FROM scores"
+    )
+    assert cursor is None or cursor.fetchall() == [("10", "9")]
+
+
+@pytest.mark.xfail(strict=True, reason="documents are compared as text")
+def test_max_by_breaks_ties_by_the_order_of_jsonb(unprepared_connection):
+    assert_tied_extremes(unprepared_connection, "jsonb")
+
+
+def test_max_by_breaks_ties_by_the_order_of_jsonb_control(unprepared_connection):
+    assert_tied_extremes(unprepared_connection, "int")
