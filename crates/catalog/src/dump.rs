@@ -1,4 +1,4 @@
-//! The contents of a catalog without its history and ids, as a backup stores them.
+//! The contents of a catalog without its history, as a backup stores them.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Catalog, CatalogTable, CatalogView, ColumnSpecification, DatabasePrivilege, DefaultPrivilege,
-    IndexDefinition, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege, RetentionPeriod,
-    RoleId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableDefinition,
+    FormerIdentity, IndexDefinition, PUBLIC_SCHEMA, PasswordVerifier, Permission, Privilege,
+    RetentionPeriod, RoleId, STORE_SCHEMA, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX,
+    TableDefinition,
 };
 
 /// The objects of a catalog. They refer to each other by name.
@@ -99,6 +100,9 @@ pub struct TableDump {
     pub definition: TableDefinition,
     /// The name of each index, and the names of its columns.
     pub indexes: Vec<(String, Vec<String>)>,
+    /// What publications and stores know the table by, if the catalog has [`STORE_SCHEMA`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_identity: Option<FormerIdentity>,
 }
 
 /// A role.
@@ -159,6 +163,7 @@ impl Catalog {
     pub fn build_dump(&self) -> CatalogDump {
         let (mut dump, access) = (CatalogDump::default(), &self.access);
         let tables = || self.list_tables().filter(|table| !table.is_temporary());
+        let mut former_names = self.find_schema(STORE_SCHEMA).map(|_| self.group_former_names());
         for table in tables() {
             let definition = build_restored_definition(table);
             let owner_name = table.owner.and_then(|role| access.find_role_name(role));
@@ -188,7 +193,14 @@ impl Catalog {
                         CatalogView { has_owner_privileges, has_dropped_owner, ..view.clone() };
                     dump.views.push((definition, view));
                 }
-                None => dump.tables.push(TableDump { definition, indexes: list_indexes(table) }),
+                None => dump.tables.push(TableDump {
+                    definition,
+                    indexes: list_indexes(table),
+                    former_identity: former_names.as_mut().map(|names| {
+                        let names = names.remove(&table.privilege_id).unwrap_or_default();
+                        self.build_former_identity(table, names)
+                    }),
+                }),
             }
         }
 

@@ -21,6 +21,7 @@ mod definition;
 mod dump;
 mod entry;
 mod equal_columns;
+mod former_identity;
 mod generations;
 mod mutations;
 mod names;
@@ -64,6 +65,7 @@ pub use dump::{
     TableDump,
 };
 pub use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, parse_entry_row};
+pub use former_identity::FormerIdentity;
 pub use generations::build_sweep;
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
@@ -71,7 +73,7 @@ pub use recycle_bin::{Removal, RetiredGeneration, build_generation_purge};
 pub use renames::TableRename;
 pub use retention::{RetentionPeriod, RetentionPolicy};
 pub use role_attributes::{AttributeChange, RoleAttribute, RoleAttributes};
-pub use schemas::{SchemaId, TEMPORARY_SCHEMA_PREFIX};
+pub use schemas::{STORE_SCHEMA, SchemaId, TEMPORARY_SCHEMA_PREFIX};
 pub use staging::{
     StagedChunk, build_staging_declaration, extend_column_drops, list_adopted_generations,
 };
@@ -106,6 +108,10 @@ pub struct Catalog {
     /// The keys of `creations` that are not in `drops`.
     existing_ids: OrdSet<TableId>,
     names: NameClaims<TableId>,
+    /// The new full name for each one that a rename has vacated, and that no table has taken since.
+    name_redirects: OrdMap<String, String>,
+    /// By the privilege id of a restored table.
+    former_identities: OrdMap<TableId, Arc<FormerIdentity>>,
     alterations: OrdMap<TableId, Arc<TableAlterations>>,
     /// The dropping commits and their dependencies.
     drops: OrdMap<TableId, Cut>,

@@ -80,6 +80,7 @@ impl Catalog {
                 self.legacy_heirs.insert(id);
             }
         }
+        self.track_identity(id, entry);
         self.track_rename(id, entry, commit);
         if let Entry::RetireGeneration(retirement) = &**entry {
             self.retire_generation(retirement, commit, seen);

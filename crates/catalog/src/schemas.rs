@@ -12,6 +12,8 @@ use super::{Catalog, CatalogChange, PUBLIC_SCHEMA};
 
 /// The start of the name of a schema that holds the temporary tables of one session.
 pub const TEMPORARY_SCHEMA_PREFIX: &str = "pg_temp_";
+/// The schema of the tables of publications and stores. `system` has two of them under the same names.
+pub const STORE_SCHEMA: &str = "rumordb_stores";
 
 /// The id of a schema in privileges. A schema that is dropped and created again has another one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -78,6 +78,7 @@ impl TableChanges {
                         | Entry::SweepGenerations { .. }
                 )
                 || record.entry.is_rename_annotation()
+                || record.entry.is_identity_annotation()
                 || record.entry.find_staging_step().is_some()
                 || superseded.contains(&table) && !record.entry.is_drop()
                 || generation.is_some_and(|generation| {

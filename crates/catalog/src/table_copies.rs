@@ -5,9 +5,23 @@ use rumordb_types::ColumnId;
 use super::{Catalog, CatalogTable};
 
 impl Catalog {
-    /// Returns each column of the tables from which `table` was copied, with the id that it has in
+    /// Returns each column of the tables from which `table` was copied or restored, with the id that it has in
     /// `table`. That is `None` if the column is dropped, or if an intermediate copy has renamed it.
     pub fn trace_copied_columns(&self, table: &CatalogTable) -> Vec<(ColumnId, Option<ColumnId>)> {
+        let copied = self.trace_columns_since_creation(table);
+        let find_current_id = |id| match table.schema.find_column_by_id(id) {
+            Some(_) => Some(id),
+            None => copied.iter().find(|(source, _)| *source == id)?.1,
+        };
+        let restored = self.list_restored_columns(table);
+        let restored = restored.map(|(former, id)| (former, id.and_then(find_current_id)));
+        copied.iter().copied().chain(restored).collect()
+    }
+
+    fn trace_columns_since_creation(
+        &self,
+        table: &CatalogTable,
+    ) -> Vec<(ColumnId, Option<ColumnId>)> {
         if !self.privilege_heirs.contains_key(&table.privilege_id) {
             return Vec::new();
         }

@@ -29,6 +29,8 @@ pub enum MetadataTag {
     ResendRule = 60,
     /// The table of which a commit has seen more than its read cut says.
     ExclusiveTable = 80,
+    /// The names and column ids that a restored table had in the cluster of its backup.
+    FormerIdentity = 147,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

@@ -26,7 +26,6 @@ def check_changes_are_exact(cluster, statement, table):
     assert rows == [(1, -1), (4, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="the earlier cut is resolved by name")
 def test_changes_of_a_renamed_table_are_exact(start_cluster):
     check_changes_are_exact(
         start_cluster(), "ALTER TABLE sales RENAME TO store_sales", "store_sales"

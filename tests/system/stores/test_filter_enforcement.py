@@ -92,7 +92,6 @@ def check_store_role_runs_no_sql(start_cluster, tmp_path, statements):
     assert "PostgreSQL 15" not in str(results[-1])
 
 
-@pytest.mark.xfail(strict=True, reason="PREPARE and EXECUTE are not authorized")
 def test_role_of_a_store_evaluates_no_expression(start_cluster, tmp_path):
     check_store_role_runs_no_sql(
         start_cluster,
@@ -261,7 +260,6 @@ def check_publication_needs_a_superuser(start_cluster, start_till, schema_name):
     assert (has_salaries, can_read_rejections) == (False, False)
 
 
-@pytest.mark.xfail(strict=True, reason="the schema of the stores is not reserved")
 def test_ordinary_role_cannot_change_a_publication(start_cluster, start_till):
     check_publication_needs_a_superuser(start_cluster, start_till, "rumordb_stores")
 

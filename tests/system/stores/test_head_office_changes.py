@@ -104,7 +104,6 @@ def check_sale_follows_rename(start_shop, is_rotated):
     assert actual == {"sale_lines": [1, 2], "sales_archive": [], "rejections": [], "conflicts": []}
 
 
-@pytest.mark.xfail(strict=True, reason="a publication falls back to its first table")
 def test_store_sale_follows_the_rename_of_a_rotated_table(start_shop):
     check_sale_follows_rename(start_shop, is_rotated=True)
 
@@ -150,7 +149,6 @@ def check_offline_sale_applies(start_shop, migration):
     insert_sale(till, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a publication keeps the former name")
 def test_store_sells_after_a_rename_with_a_compatibility_view(start_shop):
     check_offline_sale_applies(
         start_shop,
@@ -188,7 +186,6 @@ def check_store_continues_after_restore(start_cluster, start_shop, table):
     insert_sale(till, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="a publication keeps the former name")
 def test_store_continues_after_the_restore_of_a_renamed_table(start_cluster, start_shop):
     check_store_continues_after_restore(start_cluster, start_shop, "sale_lines")
 

@@ -22,7 +22,6 @@ def check_local_copy_follows_statements(start_cluster, start_store, statements, 
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the earlier cut is resolved by name")
 def test_local_copy_omits_deleted_row_of_renamed_table(start_cluster, start_store):
     statements = ["DELETE FROM items WHERE item_id = 2", "ALTER TABLE items RENAME TO products"]
     check_local_copy_follows_statements(start_cluster, start_store, statements, "products")
@@ -52,7 +51,6 @@ def check_store_continues_after_restore(start_cluster, start_store, backup_direc
     assert (list_sale_ids(office, table), fetch_rows(office, REJECTIONS)) == ([1, 2], [])
 
 
-@pytest.mark.xfail(strict=True, reason="a publication keeps the former name")
 def test_restored_cluster_keeps_renamed_table_published(start_cluster, start_store, tmp_path):
     check_store_continues_after_restore(
         start_cluster, start_store, tmp_path / "backup", "sale_lines"
@@ -78,7 +76,6 @@ def check_sale_applies_to_renamed_table(start_cluster, start_store, view_name):
     assert (list_sale_ids(office, "sale_lines"), fetch_rows(office, REJECTIONS)) == ([1], [])
 
 
-@pytest.mark.xfail(strict=True, reason="a publication keeps the former name")
 def test_view_with_former_name_keeps_table_published(start_cluster, start_store):
     check_sale_applies_to_renamed_table(start_cluster, start_store, "sales")
 
@@ -222,7 +219,6 @@ def check_changes_omit_own_statement(start_cluster, statement):
         assert error.sqlstate in ("72000", "0A000")
 
 
-@pytest.mark.xfail(strict=True, reason="the uncommitted TRUNCATE hides the changes")
 def test_changes_omit_truncate_of_own_transaction(start_cluster):
     check_changes_omit_own_statement(start_cluster, "TRUNCATE items")
 

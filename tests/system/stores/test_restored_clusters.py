@@ -5,7 +5,6 @@ import time
 from contextlib import suppress
 
 import psycopg
-import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.loading import restore_backup, write_backup
 from support.stores import wait_for_rows
@@ -82,7 +81,6 @@ def check_store_continues_after_a_restore(
     assert actual == expected, fetch_rows(till, "SELECT pending_count, error FROM system.outbox")
 
 
-@pytest.mark.xfail(strict=True, reason="the former cluster's token is accepted")
 def test_store_continues_after_a_restore_with_the_same_keys(start_cluster, start_store, tmp_path):
     check_store_continues_after_a_restore(
         start_cluster, start_store, tmp_path, has_retired_origins=True
@@ -155,7 +153,6 @@ def check_store_transactions_count_once(start_cluster, start_store, tmp_path, ke
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="the restored receipt names foreign commits")
 def test_store_transactions_count_once_after_a_restore_with_the_same_keys(
     start_cluster, start_store, tmp_path
 ):
@@ -208,7 +205,6 @@ def check_renamed_table_stays_published(
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a publication keeps the former name")
 def test_renamed_table_stays_published_after_a_restore(start_cluster, start_store, tmp_path):
     check_renamed_table_stays_published(start_cluster, start_store, tmp_path, is_restored=True)
 
@@ -234,7 +230,6 @@ def check_sale_reaches_its_renamed_column(start_cluster, start_store, tmp_path, 
     assert actual == [(200, None)] or is_rejected
 
 
-@pytest.mark.xfail(strict=True, reason="a restore changes the ids of columns")
 def test_offline_sale_reaches_its_renamed_column_after_a_restore(
     start_cluster, start_store, tmp_path
 ):

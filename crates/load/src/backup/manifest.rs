@@ -16,7 +16,7 @@ pub const CATALOG_FILE: &str = "catalog.json";
 const MANIFEST_FILE: &str = "manifest.json";
 /// Covers the manifest, the catalog and the Parquet types. Each backup is also valid in the later
 /// versions, whose catalogs have fields that earlier readers would ignore.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {

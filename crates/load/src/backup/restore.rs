@@ -28,6 +28,12 @@ use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
 use crate::{FormatOptions, LoadError, create_progress_bar, get_core_count};
 
+const RECEIPT_TABLE: &str = "rumordb_stores.receipts";
+/// A receipt relies on commits of the former cluster, which would count as void. The backup has their rows.
+const CONFIRM_RECEIPTS: &str = "UPDATE rumordb_stores.receipts \
+    SET replicated_sequence = applied_sequence, unreplicated_commits = '\\x00' \
+    WHERE replicated_sequence < applied_sequence";
+
 /// The command line of `rumordb restore`.
 #[derive(clap::Args)]
 pub struct RestoreOptions {
@@ -70,7 +76,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
         relation_schemas: catalog.relation_schemas.clone(),
         ..Default::default()
     };
-    let mut token = create_objects(&cluster, client, &[], &tables).await?;
+    let mut token = create_objects(&cluster, client, &[], format_restore_calls(&tables)?).await?;
     let definitions =
         tables.tables.iter().map(|table| describe_table(&table.definition, &catalog)).collect_vec();
     let load_tables = async {
@@ -82,7 +88,11 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
         }
         // With the token, no cut has the privileges without all rows.
         let client = cluster.connect_client(0).await.map_err(LoadError)?;
-        create_objects(&cluster, client, &[token], &catalog).await
+        let mut calls = format_restore_calls(&catalog)?;
+        if options.table.is_none() && definitions.iter().any(|table| table.name == RECEIPT_TABLE) {
+            calls.insert(0, CONFIRM_RECEIPTS.to_owned());
+        }
+        create_objects(&cluster, client, &[token], calls).await
     };
     load_tables.await.map(|_| summary).map_err(|error| {
         let names = definitions.iter().map(Table::quote_name).join(", ");
@@ -133,14 +143,13 @@ async fn check_names(client: &Client, catalog: &CatalogDump) -> Result<()> {
     })?)
 }
 
-/// Creates the objects of `catalog` after the commits of `tokens`, and returns a token for them once they are visible.
+/// Creates objects with `calls` after the commits of `tokens`, and returns a token for them once they are visible.
 async fn create_objects(
     cluster: &Cluster,
     client: Client,
     tokens: &[String],
-    catalog: &CatalogDump,
+    calls: Vec<String>,
 ) -> Result<String> {
-    let calls = format_restore_calls(catalog)?;
     let token = execute_restore_calls(&client, tokens, calls, COMMIT_AND_SHOW_TOKEN).await;
     drop(client);
     let tokens = [token.map_err(LoadError)?];

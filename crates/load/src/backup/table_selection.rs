@@ -24,6 +24,8 @@ pub fn select_table(
         let names = catalog.tables.iter().map(|table| &table.definition.name).join(", ");
         format!("the backup has no table \"{name}\"; its tables are: {names:.1000}")
     })?;
+    // The table is a new one, to which no publication is redirected.
+    table.former_identity = None;
     let old_name = table.definition.name.clone();
     let mut schema = catalog.get_schema_name(&old_name).to_owned();
     if let Some(new_name) = new_name {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+pub use rumordb_catalog::STORE_SCHEMA;
 use rumordb_catalog::{Catalog, CatalogTable, TEMPORARY_SCHEMA_PREFIX};
 use rumordb_store::LOCAL_SCHEMA;
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -12,8 +13,6 @@ use crate::parser::syntax::TableName;
 
 /// The schemas whose tables are built in.
 pub const BUILTIN_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "system"];
-/// The schema of the tables of publications and stores. `system` has two of them under the same names.
-pub const STORE_SCHEMA: &str = "rumordb_stores";
 /// The name by which each session knows the schema of its own temporary tables.
 pub const TEMPORARY_SCHEMA_ALIAS: &str = "pg_temp";
 

@@ -6,8 +6,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast;
-use rumordb_catalog::CatalogTable;
+use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_execution::{CutDifference, TableOverlay};
+use rumordb_replication::CompactCut;
 use rumordb_transaction::{decode_token, encode_token};
 use rumordb_types::{Cut, SqlError, SqlResult, SqlState, TableId, VersionVector};
 
@@ -48,6 +49,7 @@ impl Session {
         for ChangeScan { table, scanned_schema, since, returns_added_rows } in scans {
             self.refuse_at_store("rumordb.changes")?;
             let since = parse_cut(&self.node, since)?;
+            self.refuse_uncommitted_generation(table)?;
             if self.transaction.cut.is_none() {
                 self.join_token(&since);
             }
@@ -62,24 +64,49 @@ impl Session {
         Ok(overlays)
     }
 
-    /// Returns `since`, or the empty cut if the name of `table` was unused there. Fails with SQLSTATE 72000
-    /// if it meant other stored rows.
+    /// Fails if the transaction has replaced the rows of `table`, because neither cut has its generation.
+    fn refuse_uncommitted_generation(&self, table: &CatalogTable) -> SqlResult<()> {
+        let committed = self.get_committed_catalog();
+        let has_generation = |catalog: &Catalog| {
+            let known = catalog.find_relation_by_privilege_id(table.privilege_id);
+            known.map(|known| known.schema.id == table.schema.id)
+        };
+        if has_generation(&self.get_transaction_catalog()) != Some(true)
+            || has_generation(&committed).unwrap_or(committed.find_table(&table.name).is_none())
+        {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format_args!(
+            "rumordb.changes of table \"{}\" in the transaction that has truncated or replaced it",
+            table.name
+        )))
+    }
+
+    /// Returns `since`, or the empty cut if `table` did not exist there. Fails with SQLSTATE 72000 if the table
+    /// or its name had other stored rows there.
     async fn find_comparable_cut(
         &mut self,
         table: &CatalogTable,
         since: VersionVector,
     ) -> SqlResult<VersionVector> {
-        if since.is_empty() || since.covers(&table.creation.vector) {
+        // `since` can be later than the cut of the transaction, at which `table` is defined.
+        let is_unchanged = |newest: &Arc<CatalogTable>| {
+            newest.schema.id == table.schema.id && since.covers(&newest.creation.vector)
+        };
+        let committed = self.get_committed_catalog();
+        if since.is_empty() || committed.find_relation(&table.name).is_some_and(is_unchanged) {
             return Ok(since);
         }
         let (storage, vector) = (self.node.replication.get_storage().clone(), since.clone());
         let changes = self.token_catalog.get_changes().clone();
         let catalog =
             self.node.run_planning(move || Ok(storage.restrict_catalog(&vector, &changes))).await?;
-        match catalog.find_relation(&table.name) {
-            None => Ok(VersionVector::default()),
+        let former = (catalog.find_table(&table.name))
+            .or_else(|| catalog.find_relation_by_privilege_id(table.privilege_id));
+        match former {
             Some(former) if former.schema.id == table.schema.id => Ok(since),
-            Some(_) => Err(build_outdated_error(&format!(
+            None if !catalog.has_creation(table) => Ok(VersionVector::default()),
+            _ => Err(build_outdated_error(&format!(
                 "table \"{}\" was truncated or replaced",
                 table.name
             ))),
@@ -108,7 +135,23 @@ pub(super) fn decode_cut(node: &Node, text: &str) -> SqlResult<Cut> {
             "invalid cut: expected '' or a result of rumordb.current_cut() in this cluster";
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
     })?;
-    node.replication.expand_cut(&cut)
+    expand_issued_cut(node, &cut)
+}
+
+/// Expands `cut`, whose signature is valid. Fails with SQLSTATE 72000 if it is of a former cluster with the
+/// same keys, whose backup this one may have restored.
+///
+/// A base is used only once all members have stored it. So one that is unknown to a node which has compared
+/// its disk with all members was lost with all their disks.
+pub(super) fn expand_issued_cut(node: &Node, cut: &CompactCut) -> SqlResult<Cut> {
+    let view = node.replication.get_view();
+    let has_all_bases = view.is_ready() && view.is_disk_verified();
+    node.replication.expand_cut(cut).map_err(|error| match error.state {
+        SqlState::DATA_UNAVAILABLE if has_all_bases => {
+            build_outdated_error("it is of a former cluster with the same keys")
+        }
+        _ => error,
+    })
 }
 
 fn build_outdated_error(cause: &str) -> SqlError {

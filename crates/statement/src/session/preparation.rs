@@ -183,10 +183,13 @@ impl Session {
             && let Ok(plan) = self.find_or_build_plan(&template, true).await
             && plan.is_direct()
         {
+            self.authorize_store_role(Some(&plan.kind))?;
             self.check_transaction_is_usable()?;
             return Ok(PreparedStatement { plan: plan.into(), literals: lexed.literals });
         }
         let plan = self.get_plan(&sql[lexed.range], false).await;
+        // The description of a statement and the arguments of `EXECUTE` evaluate expressions too.
+        self.authorize_store_role(plan.as_ref().ok().map(|plan| &plan.kind))?;
         if !plan.as_ref().is_ok_and(|plan| matches!(plan.kind, PlanKind::Transaction(_))) {
             self.check_transaction_is_usable()?;
         }

@@ -140,10 +140,19 @@ impl Session {
     fn restore_table(
         &mut self,
         schema_name: &str,
-        TableDump { definition, indexes }: TableDump,
+        TableDump { definition, indexes, former_identity }: TableDump,
     ) -> SqlResult<()> {
         self.check_name_is_free(&definition.name, false)?;
-        let table = self.create_relation(NewRelation::for_table(definition, schema_name, None))?;
+        let name = definition.name.clone();
+        let relation = NewRelation::for_table(definition, schema_name, None);
+        // An equal definition would otherwise give a column a former id, which may have meant another.
+        let nonce = former_identity.as_ref().map(|_| rand::random());
+        let nonce = nonce.or_else(|| self.choose_relation_nonce());
+        self.change_catalog(|catalog| catalog.build_relation_mutation_with_nonce(relation, nonce))?;
+        let table = self.get_relation(&name)?;
+        if let Some(identity) = former_identity {
+            self.change_catalog(|catalog| Ok(catalog.build_identity_mutation(&table, &identity)))?;
+        }
         let find_id = |name: &String| find_column_id(&table.schema, name);
         indexes.into_iter().try_for_each(|(name, column_names)| {
             self.check_name_is_free(&name, false)?;

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use rumordb_catalog::{
     AccessControl, CatalogTable, DatabasePrivilege, PUBLIC_SCHEMA, Permission, RelationName,
-    RoleId, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX,
+    RoleId, STORE_SCHEMA, SchemaId, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -105,6 +105,9 @@ impl Session {
         }
         if BUILTIN_SCHEMAS.contains(&name) || self.snapshot.catalog.find_schema(name).is_some() {
             return Err(build_duplicate_schema_error(name));
+        }
+        if name == STORE_SCHEMA {
+            self.require_superuser("create the schema of publications and stores")?;
         }
         self.require_database_privilege(DatabasePrivilege::Create)?;
         self.change_catalog(|catalog| Ok(catalog.build_schema_mutation(name, true)))?;

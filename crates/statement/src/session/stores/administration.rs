@@ -1,7 +1,7 @@
 //! Executes the statements that create and remove publications and stores.
 
 use itertools::Itertools;
-use rumordb_catalog::{DatabasePrivilege, Permission};
+use rumordb_catalog::{DatabasePrivilege, Permission, RoleId, SchemaPrivilege};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::publication::{Filter, PublicationEntry};
@@ -21,6 +21,7 @@ impl Session {
         self.require_superuser("change publications or stores")?;
         self.check_transaction_is_writable("a change of publications or stores")?;
         self.refresh_catalog().await?;
+        self.check_store_schema_owners()?;
         match statement {
             StoreStatement::CreatePublication { name, items } => {
                 if self.has_publication(name).await? {
@@ -58,6 +59,29 @@ impl Session {
             StoreStatement::RemoveStore(id) => self.remove_store(*id).await.map(|()| "CALL"),
             StoreStatement::Exchange => Err(SqlError::internal("a message is no administration")),
         }
+    }
+
+    /// Fails if an ordinary role owns the schema of the stores or one of its tables, as earlier releases allowed.
+    fn check_store_schema_owners(&self) -> SqlResult<()> {
+        let catalog = self.get_transaction_catalog();
+        let (access, Some(schema)) =
+            (catalog.get_access_control(), catalog.find_schema(STORE_SCHEMA))
+        else {
+            return Ok(());
+        };
+        let tables = catalog.list_tables().filter(|table| table.schema_id == schema);
+        let table_owners = tables.filter_map(|table| table.owner).collect_vec();
+        let is_ordinary_owner = |&(_, role): &(&str, RoleId)| {
+            let ownership = Permission::Schema(Some(role), schema, SchemaPrivilege::Ownership);
+            (table_owners.contains(&role) || access.has_permission(ownership))
+                && !access.has_permission(Permission::Superuser(role))
+        };
+        let Some((name, _)) = access.list_roles().find(is_ordinary_owner) else { return Ok(()) };
+        let message = format!(
+            "role \"{name}\" is no superuser, but owns the reserved schema {STORE_SCHEMA} or one of its tables"
+        );
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("Drop the schema, or check its rows and make a superuser the owner."))
     }
 
     fn has_store_tables(&self) -> bool {

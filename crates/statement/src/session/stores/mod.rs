@@ -83,7 +83,13 @@ impl Session {
         if self.node.store.is_some() {
             return till::check_till_plan(plan);
         }
-        if matches!(plan, PlanKind::Store(StoreStatement::Exchange)) || !self.is_store_role() {
+        self.authorize_store_role(Some(plan))
+    }
+
+    /// Fails if the role is that of a store, unless `plan` exchanges a message. `None` is an invalid statement.
+    pub(super) fn authorize_store_role(&self, plan: Option<&PlanKind>) -> SqlResult<()> {
+        if matches!(plan, Some(PlanKind::Store(StoreStatement::Exchange))) || !self.is_store_role()
+        {
             return Ok(());
         }
         let message = "permission denied: the role of a store can only be used by `rumordb store`";
@@ -241,6 +247,9 @@ async fn resolve_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cu
             collect_commits(node, |missing_count| missing_count == 0, reason).await?
         }
     };
+    // The last commit of a restore creates this view, and depends on the receipts of the former cluster.
+    let catalog = node.replication.get_storage().get_catalog();
+    catalog.find_relation_in(STORE_SCHEMA, "stores").inspect(|view| cut.join(&view.creation));
     node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
     Ok(cut)
 }

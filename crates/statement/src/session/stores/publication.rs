@@ -137,9 +137,7 @@ impl Publication {
             .map_err(|error| SqlError::internal(format!("invalid publication: {error}")))?;
         let (mut sources, mut tables) = (Vec::new(), Vec::new());
         for entry in entries {
-            let source = (catalog.find_relation_in(&entry.name.schema, &entry.name.name))
-                .or_else(|| catalog.find_relation_by_privilege_id(entry.table_id));
-            if let Some(source) = source.filter(|source| source.view.is_none()) {
+            if let Some(source) = catalog.follow_table_name(&entry.name.to_string()) {
                 tables.push(describe_table(&catalog, source, entry)?);
                 sources.push(source.clone());
             }

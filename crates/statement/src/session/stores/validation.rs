@@ -255,7 +255,9 @@ impl Validator {
                 // `ADD PRIMARY KEY` has replaced the generated key, which is no value of the client.
                 None if column.is_hidden
                     && published.columns.iter().all(|(_, other)| !other.is_hidden) => {}
-                None if table.has_dropped_column(column.id) => dropped_columns.push(source),
+                None if self.publication.catalog.is_former_column_dropped(table, column.id) => {
+                    dropped_columns.push(source)
+                }
                 None if published.is_copy_of(target) => {
                     let message = format!(
                         "column \"{}\" of relation \"{name}\" has no certain match, because ALTER \

@@ -1,0 +1,179 @@
+//! The names and column ids by which publications and offline stores still know a table.
+//!
+//! A rename leaves a *redirect* from the former name to the new one, until another table takes the former
+//! name. A restore gives a table new ids and no history, so an annotation records its [`FormerIdentity`].
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rumordb_types::encoding::hash_to_integer;
+use rumordb_types::{ColumnId, Metadata, MetadataField, MetadataTag, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::alteration::Alteration;
+use super::entry::Entry;
+use super::{Catalog, CatalogChange, CatalogTable};
+
+/// What a table was known by in the cluster of its backup.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FormerIdentity {
+    /// The full names that redirect to the table.
+    names: Vec<String>,
+    /// Each column id, with its index in the restored definition if that is certain.
+    columns: Vec<(ColumnId, Option<usize>)>,
+    dropped_columns: Vec<ColumnId>,
+}
+
+impl MetadataField for FormerIdentity {
+    const TAG: MetadataTag = MetadataTag::FormerIdentity;
+}
+
+impl Entry {
+    pub(super) fn is_identity_annotation(&self) -> bool {
+        matches!(self, Self::Annotation { metadata, .. } if metadata.contains_field::<FormerIdentity>())
+    }
+}
+
+impl Catalog {
+    /// Returns the table with the full name `name`. If that name was vacated by a rename, the new name is
+    /// looked up in the same way.
+    pub fn follow_table_name(&self, name: &str) -> Option<&Arc<CatalogTable>> {
+        let names = std::iter::successors(Some(name), |&name| {
+            self.name_redirects.get(name).map(String::as_str)
+        });
+        self.find_table(names.last()?)
+    }
+
+    /// Returns the id in `table` of the column that had `id` in it, in a table from which it was copied, or
+    /// in the cluster of its backup. The column may be dropped.
+    pub fn trace_column(&self, table: &CatalogTable, id: ColumnId) -> Option<ColumnId> {
+        if table.schema.find_column_by_id(id).is_some() || table.has_dropped_column(id) {
+            return Some(id);
+        }
+        self.trace_copied_columns(table).into_iter().find(|(former, _)| *former == id)?.1
+    }
+
+    /// Returns whether `table` has dropped the column that had `id` in it or in the cluster of its backup.
+    pub fn is_former_column_dropped(&self, table: &CatalogTable, id: ColumnId) -> bool {
+        let identity = self.former_identities.get(&table.privilege_id);
+        table.has_dropped_column(id)
+            || identity.is_some_and(|identity| identity.dropped_columns.contains(&id))
+            || (self.list_restored_columns(table)).any(|(former, restored)| {
+                former == id && restored.is_some_and(|id| table.has_dropped_column(id))
+            })
+    }
+
+    /// Returns the last name of the column `id` in the table with `privilege_id`, which may be dropped.
+    pub fn find_last_column_name(&self, privilege_id: TableId, id: ColumnId) -> Option<String> {
+        let original_id = self.privilege_heirs.get(&privilege_id).unwrap_or(&privilege_id);
+        let table = self.resolve_table(*original_id, self.creations.get(original_id)?)?;
+        let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;
+        Some(table.schema.columns[index].name.clone())
+    }
+
+    /// Returns the names that redirect to each table, by its privilege id.
+    pub(super) fn group_former_names(&self) -> HashMap<TableId, Vec<String>> {
+        let find_target =
+            |name: &String| Some((self.follow_table_name(name)?.privilege_id, name.clone()));
+        self.name_redirects.keys().filter_map(find_target).into_group_map()
+    }
+
+    /// Returns the identity that a backup stores of `table`, to which `names` redirect.
+    pub(super) fn build_former_identity(
+        &self,
+        table: &CatalogTable,
+        names: Vec<String>,
+    ) -> FormerIdentity {
+        let schema = table.build_schema_without_dropped_columns();
+        let own_columns = schema.columns.iter().map(|column| (column.id, Some(column.id)));
+        let columns: Vec<_> = (own_columns.chain(self.trace_copied_columns(table)))
+            .map(|(former, id)| (former, id.and_then(|id| schema.find_column_by_id(id))))
+            .collect();
+        let alterations = self.alterations.get(&table.original_id);
+        let identity = self.former_identities.get(&table.privilege_id);
+        let dropped_columns = (alterations.iter().flat_map(|all| all.dropped_columns.keys()))
+            .chain(identity.iter().flat_map(|identity| &identity.dropped_columns))
+            .chain(columns.iter().filter(|(_, index)| index.is_none()).map(|(former, _)| former))
+            .copied()
+            .filter(|&id| self.is_former_column_dropped(table, id))
+            .collect();
+        FormerIdentity { names, columns, dropped_columns }
+    }
+
+    /// Returns the change that gives `identity` to `table`, which the same transaction has created.
+    pub fn build_identity_mutation(
+        &self,
+        table: &CatalogTable,
+        identity: &FormerIdentity,
+    ) -> CatalogChange {
+        let metadata = Metadata::from_field(identity);
+        let entry = Entry::Annotation { table: table.original_id, metadata };
+        (entry.build_mutation(), table.creation.clone())
+    }
+
+    /// Iterates over the column ids of `table` in the cluster of its backup, each with the id that the restore
+    /// has given it.
+    pub(super) fn list_restored_columns(
+        &self,
+        table: &CatalogTable,
+    ) -> impl Iterator<Item = (ColumnId, Option<ColumnId>)> {
+        let id = table.privilege_id;
+        let definition =
+            self.creations.get(&id).and_then(|creation| creation.entry.get_definition());
+        let columns = self.former_identities.get(&id).into_iter().flat_map(|known| &known.columns);
+        columns.map(move |&(former, index)| {
+            (former, index.and_then(|index| Some(definition?.0.columns.get(index)?.derive_id(id))))
+        })
+    }
+
+    /// Updates the redirects and the identities for `entry` of `table`. Call it before the entry is applied.
+    pub(super) fn track_identity(&mut self, table: TableId, entry: &Entry) {
+        match entry {
+            Entry::AlterTable { alteration: Alteration::Rename(name), .. } => {
+                let (name, Some(former)) = (name.to_string(), self.find_table_name(table)) else {
+                    return;
+                };
+                // A table that has lost its name to a concurrent statement vacates none.
+                let has_name =
+                    self.names.find_last_claim(&former).is_some_and(|claim| claim.object == table);
+                // The repetition of an earlier rename, by an equal concurrent statement, has no effect.
+                let renames = self.alterations.get(&table).map(|all| &all.committed_renames);
+                let change_id = hash_to_integer(entry);
+                if renames.into_iter().flatten().all(|rename| rename.id != change_id) {
+                    self.redirect_names(has_name.then_some(former), name);
+                }
+            }
+            Entry::Annotation { metadata, .. } => {
+                if let Some(identity) = metadata.get_field::<FormerIdentity>()
+                    && let Some(name) = self.find_table_name(table)
+                {
+                    self.redirect_names(identity.names.iter().cloned(), name);
+                    self.former_identities.insert(table, identity.into());
+                }
+            }
+            _ => {
+                if let Some((definition, _)) = entry.get_definition()
+                    && !definition.primary_key.is_empty()
+                    && !self.creations.contains_key(&table)
+                {
+                    self.name_redirects.remove(&definition.name);
+                }
+            }
+        }
+    }
+
+    /// Returns the full name that `table` has last claimed, unless it is a view.
+    fn find_table_name(&self, table: TableId) -> Option<String> {
+        let (definition, _) = self.creations.get(&table)?.entry.get_definition()?;
+        let new_name = self.alterations.get(&table).and_then(|all| all.find_new_name(None));
+        (!definition.primary_key.is_empty())
+            .then(|| new_name.unwrap_or_else(|| definition.name.clone()))
+    }
+
+    /// `target` keeps no redirect of its own, so the redirects form no cycle.
+    fn redirect_names(&mut self, names: impl IntoIterator<Item = String>, target: String) {
+        self.name_redirects.extend(names.into_iter().map(|name| (name, target.clone())));
+        self.name_redirects.remove(&target);
+    }
+}

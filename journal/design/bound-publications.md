@@ -1,0 +1,26 @@
+# What a publication is bound to
+
+**Problem.** A publication stored names and the text of its filters, and each gateway interpreted them anew. Independent tests found a dozen ways in which ordinary DDL, a restore or a session's
+settings then changed its meaning.
+
+## Tables
+
+The manual promises two things that no single id provides: a renamed table stays published, and a table that takes the name replaces it.
+
+| option | verdict |
+| --- | --- |
+| Bind to the id, as a view does | Every rotation would send the sales to the archive. |
+| Let each rename and `CREATE TABLE` rewrite the publications | DDL would read and write a second table, and two sides of a network partition would conflict on its row. Nodes of the previous release would not do it. |
+| Derive redirects from the catalog's renames | Chosen. It is a function of the catalog, needs no migration, and repairs the stored publications too. |
+
+A restore has no history, so a backup carries the redirects and the column ids, and an annotation restores them. Earlier releases ignore that annotation.
+
+## Filters
+
+A hidden view for each filter would have reused the binding of views. But it could not follow a swap, would block `ALTER COLUMN TYPE`, and would add entries that nodes of the previous release list as ordinary views.
+So the stored JSON of an entry gained the ids of its columns, the hashes of its functions and its time zone, which those nodes ignore. A call of a SQL function is stored with its schema.
+
+Refusing SQL functions, as `CHECK` does, was the smallest fix, and would have broken working publications. Instead, a filter follows a function that only a superuser can replace. Any other cannot be replaced
+while a filter calls it, and if concurrent DDL does so anyway, the hash stops the filter.
+
+A filter of an earlier release is bound by its names at each gateway, as before, but without the schema `rumordb` if an ordinary role has objects in it.
