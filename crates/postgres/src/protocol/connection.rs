@@ -107,6 +107,9 @@ impl Connection {
         loop {
             let received = self.read_message(request_start.is_none()).await?;
             self.session.record_message_time();
+            if std::mem::take(&mut self.transport.has_new_input) {
+                self.session.record_new_input();
+            }
             let (start_time, previous_commit) = *request_start
                 .get_or_insert_with(|| (Instant::now(), self.session.get_last_commit()));
             let (result, ends_cycle) = match received {

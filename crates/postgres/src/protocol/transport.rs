@@ -48,6 +48,8 @@ pub struct Transport {
     output: BytesMut,
     /// The bytes of an oversized message that are still to be skipped.
     skipped_byte_count: usize,
+    /// Whether input has arrived since the caller has last cleared this.
+    pub has_new_input: bool,
     /// The phase of the protocol, which determines the framing.
     pub context: DecodeContext,
 }
@@ -58,7 +60,7 @@ impl Transport {
         let mut context = DecodeContext::default();
         context.protocol_version = pgwire::messages::ProtocolVersion::PROTOCOL3_0;
         let (input, output) = (BytesMut::new(), BytesMut::new());
-        Self { stream, input, output, skipped_byte_count: 0, context }
+        Self { stream, input, output, skipped_byte_count: 0, has_new_input: false, context }
     }
 
     /// Returns the socket for a TLS handshake. Buffered input would bypass TLS, so it is an error.
@@ -148,7 +150,9 @@ impl Transport {
 
     async fn fill_input(&mut self) -> io::Result<()> {
         self.input.reserve(READ_BYTES);
-        match self.stream.read_buf(&mut self.input).await? {
+        let byte_count = self.stream.read_buf(&mut self.input).await?;
+        self.has_new_input = true;
+        match byte_count {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Ok(()),
         }

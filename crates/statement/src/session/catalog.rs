@@ -155,7 +155,7 @@ impl Session {
     }
 
     /// Waits until the session's catalog includes `version`. An error starts with `cause`.
-    async fn wait_for_catalog_version(
+    pub(super) async fn wait_for_catalog_version(
         &mut self,
         version: &VersionVector,
         cause: &str,

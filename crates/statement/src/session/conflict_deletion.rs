@@ -63,6 +63,7 @@ impl Session {
         let receipt = self.commit_after_client_writes(request).await?;
         self.read_set.record_untracked_commit(receipt.id);
         self.token = receipt.token;
+        self.scoped_client.record_token_use();
         Ok(())
     }
 }

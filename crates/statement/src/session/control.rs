@@ -90,6 +90,7 @@ impl Session {
                 return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
             }
             ControlStatement::DiscardAll => {
+                self.reset_client(false);
                 self.drop_temporary_relations(|_| true)?;
                 self.reset_settings();
                 self.set_role(None, false)?;
@@ -135,6 +136,7 @@ impl Session {
             ControlStatement::WaitUntilVisible => {
                 self.join_client_writes().await;
                 self.node.replication.wait_until_visible(&self.token, VISIBILITY_TIMEOUT).await?;
+                self.node.replication.check_token(&mut self.token)?;
                 "CALL"
             }
         };
@@ -214,7 +216,11 @@ impl Session {
         is_local: bool,
     ) -> SqlResult<()> {
         if name == SESSION_TOKEN {
-            return self.set_session_token(value.unwrap_or_default(), is_local);
+            match value {
+                Some(text) => self.set_session_token(text, is_local)?,
+                None => self.reset_client(is_local),
+            }
+            return Ok(());
         }
         if name.eq_ignore_ascii_case(ROLE)
             || name.eq_ignore_ascii_case(SESSION_AUTHORIZATION) && value.is_none()
@@ -265,11 +271,11 @@ impl Session {
         if !self.token.vector.covers(&cut.vector) {
             self.read_set.clear_reads();
         }
+        self.separate_client(is_local);
         // The token carries all DDL that a node with a current disk may lack.
         self.catalog_sync.is_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.missing_ddl.known_commits.join(&cut.vector);
-        self.separate_client(is_local);
         Ok(())
     }
 

@@ -65,18 +65,29 @@ impl Session {
         kind: ReadKind,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
+        self.join_preceding_commits(kind, tables).await?;
+        if kind != ReadKind::BeforeWrite && self.scope.listed_catalog.is_some() {
+            Box::pin(self.fix_cut_of_listing()).await?;
+        }
+        Ok(())
+    }
+
+    async fn join_preceding_commits(
+        &mut self,
+        kind: ReadKind,
+        tables: &[Arc<CatalogTable>],
+    ) -> SqlResult<()> {
         self.prepare_till_read(kind, tables).await?;
         if kind != ReadKind::BeforeWrite {
             self.wait_for_client_writes(tables).await?;
             self.check_definitions_are_readable(tables).await?;
+            // A write by key reports no void commit, also if it fixes the cut.
+            self.node.replication.check_token(&mut self.token)?;
         }
         if self.transaction.cut.is_some() {
             return Ok(());
         }
         self.pin_cuts();
-        if kind != ReadKind::BeforeWrite {
-            self.node.replication.check_token(&mut self.token)?;
-        }
         self.catalog_sync.is_due |= self.fetch_client_token().await;
         self.synchronize_catalog_if_due().await?;
         let catalog = self.get_catalog();
@@ -145,6 +156,7 @@ impl Session {
             }
         }
         self.join_token(&cut);
+        self.scoped_client.record_token_use();
         self.last_cut = Some(cut.vector.clone());
         self.transaction.cut = Some(cut);
         self.pin_cuts();

@@ -1,54 +1,108 @@
 //! The client that a connection belongs to. A pool gives one connection to many clients in turn.
 //!
-//! A token makes the connection a client of its own: after `SET` until `DISCARD ALL`, and after
-//! `SET LOCAL` until the end of the transaction. The cut of the token never decreases, so the
-//! connection still reads all that it has written.
+//! A token makes the connection a client of its own: after `SET` until `RESET` or `DISCARD ALL`, and after
+//! `SET LOCAL` until the end of the transaction. Its cut ends then too, unless the connection has read or
+//! written with it. So the connection still reads all that it has written.
 
-use rumordb_types::ClientId;
+use rumordb_types::{ClientId, Cut, VersionVector};
 
 use super::Session;
+use super::token_catalog::TokenCatalog;
 
-/// The values to which [`Session::client`] returns.
-#[derive(Clone, Copy)]
+/// The values to which [`Session::client`] and the token return.
+#[derive(Default)]
 pub(super) struct ScopedClient {
     /// The value after the start-up message, which `DISCARD ALL` restores.
     initial: Option<ClientId>,
     /// The value after the end of the transaction.
     after_transaction: Option<ClientId>,
+    /// The token before the first `SET` since the last read or commit.
+    before_set: Option<Box<SavedToken>>,
+    /// The token before the first such `SET LOCAL` of the transaction.
+    before_local_set: Option<Box<SavedToken>>,
+}
+
+/// The state of a session that the setting of a token changes.
+struct SavedToken {
+    cut: Cut,
+    catalog: TokenCatalog,
+    known_commits: VersionVector,
 }
 
 impl ScopedClient {
     pub fn new(client: Option<ClientId>) -> Self {
-        Self { initial: client, after_transaction: client }
+        Self { initial: client, after_transaction: client, ..Self::default() }
+    }
+
+    /// Records that the session has read or committed with its token, which therefore must not decrease.
+    pub fn record_token_use(&mut self) {
+        (self.before_set, self.before_local_set) = (None, None);
     }
 }
 
 impl Session {
-    /// Makes the session a client of its own. With `is_local`, that ends with the transaction.
+    /// Makes the session a client of its own, before its token changes. With `is_local`, that ends with
+    /// the transaction.
     pub(super) fn separate_client(&mut self, is_local: bool) {
         self.leave_shared_client();
-        match is_local {
-            true => self.scope.has_local_token = true,
-            false => self.scoped_client.after_transaction = None,
+        let save_token = || {
+            let (cut, catalog) = (self.token.clone(), self.token_catalog.clone());
+            let known_commits = self.missing_ddl.known_commits.clone();
+            Box::new(SavedToken { cut, catalog, known_commits })
+        };
+        let scoped = &mut self.scoped_client;
+        if is_local {
+            self.scope.has_local_token = true;
+            scoped.before_local_set.get_or_insert_with(save_token);
+        } else {
+            scoped.after_transaction = None;
+            let before_local_set = scoped.before_local_set.take();
+            scoped.before_set.get_or_insert_with(|| before_local_set.unwrap_or_else(save_token));
         }
     }
 
     /// Ends the effect of a `SET LOCAL` of the token, if its transaction has ended. That must precede the next
     /// request, and each statement but those that report or await the commit, as in `COMMIT; SHOW ...`.
     pub fn end_local_client(&mut self) {
+        if self.scope.has_local_token {
+            return;
+        }
+        if let Some(saved) = self.scoped_client.before_local_set.take() {
+            self.restore_token(*saved);
+        }
         let client = self.scoped_client.after_transaction;
-        if !self.scope.has_local_token && self.client != client {
+        if self.client != client {
             self.start_client(client);
         }
     }
 
-    /// Restores the identity of a new connection, and forgets what the previous client has done.
+    /// Restores the identity of a new connection. With `is_local`, that ends with the transaction.
+    pub(super) fn reset_client(&mut self, is_local: bool) {
+        let scoped = &mut self.scoped_client;
+        if is_local {
+            self.scope.has_local_token = true;
+        } else {
+            scoped.after_transaction = scoped.initial;
+            let saved = scoped.before_set.take().or(scoped.before_local_set.take());
+            // The buffered writes of the transaction depend on the token.
+            if let Some(saved) = saved.filter(|_| self.transaction.writes.get_mutation_count() == 0)
+            {
+                self.restore_token(*saved);
+            }
+        }
+        self.client = self.scoped_client.initial;
+    }
+
+    /// Forgets what the previous client has done.
     pub(super) fn discard_client_state(&mut self) {
-        self.scoped_client.after_transaction = self.scoped_client.initial;
-        self.start_client(self.scoped_client.initial);
         self.ddl_history = Default::default();
         self.read_set.reset_session();
         (self.last_cut, self.last_usage, self.backup_layout) = Default::default();
+    }
+
+    fn restore_token(&mut self, SavedToken { cut, catalog, known_commits }: SavedToken) {
+        (self.token, self.token_catalog) = (cut, catalog);
+        self.missing_ddl.known_commits = known_commits;
     }
 
     /// Gives the connection to `client`, whose writes do not depend on the rows that it has returned so far.

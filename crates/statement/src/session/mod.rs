@@ -26,6 +26,7 @@ mod identity;
 mod indexes;
 mod insert;
 mod key_list;
+mod listed_catalog;
 mod materialized_views;
 mod memberships;
 mod memory;
@@ -334,6 +335,7 @@ impl Session {
             PlanKind::LockTables(names) => Box::pin(self.lock_tables(names)).await,
             PlanKind::CopyIn(plan) => {
                 self.check_transaction_is_writable("COPY FROM")?;
+                self.record_new_input();
                 Ok(Outcome::CopyIn(plan.clone()))
             }
             PlanKind::CopyOut(query, format) => {

@@ -480,7 +480,7 @@ impl Session {
                 system::list_connections(&self.node.replication, self.get_role_filter()).await
             }
             SystemTable::Tables => {
-                self.refresh_catalog().await?;
+                self.select_described_catalog().await?;
                 self.check_catalog_is_received()?;
                 let sizes = TableSizes::fetch_sizes(&self.node.replication).await?;
                 self.record_listed_relations();
@@ -492,8 +492,9 @@ impl Session {
             }
             SystemTable::Resources => system::list_resources(&self.node.replication).await,
             SystemTable::Columns => {
-                self.refresh_catalog().await?;
+                self.select_described_catalog().await?;
                 self.check_catalog_is_received()?;
+                self.record_listed_relations();
                 self.token_catalog.has_listed_definitions = true;
                 system::list_columns(&self.get_catalog())
             }

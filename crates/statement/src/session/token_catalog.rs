@@ -21,7 +21,7 @@ pub(super) enum DdlKind {
     Role,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct TokenCatalog {
     changes: TableChanges,
     /// A catalog of the node, and that catalog with `changes`.
@@ -92,7 +92,9 @@ impl Session {
     /// Records that a query lists the relations of the session's catalog.
     pub(super) fn record_listed_relations(&mut self) {
         if self.transaction.cut.is_none() {
-            self.token_catalog.listed_version.join(self.get_committed_catalog().get_version());
+            let catalog = self.get_committed_catalog();
+            self.token_catalog.listed_version.join(catalog.get_version());
+            self.scope.listed_catalog.get_or_insert(catalog);
         }
     }
 

@@ -48,8 +48,10 @@ pub(super) struct TransactionScope {
     pub checked_commits: Option<VersionVector>,
     /// For some origins, the last sequence that its DDL has seen. The token has inherited later ones.
     pub last_seen_commits: Vec<CommitId>,
-    /// Whether its first write has joined the writes of the client into the token.
+    /// Whether the token has the writes that the client had made when it sent its latest input.
     pub has_joined_client_writes: bool,
+    /// The catalog whose relations it has listed without a cut, until a read has compared the two.
+    pub listed_catalog: Option<Arc<Catalog>>,
     /// The full names in its `DROP TABLE` statements, also those without a table.
     pub dropped_names: Vec<String>,
     /// The schemas that it has created.
@@ -116,6 +118,11 @@ impl Session {
     /// Records the arrival of a message from the client, as the value of `statement_timestamp()`.
     pub fn record_message_time(&mut self) {
         self.message_time = Utc::now().trunc_subsecs(6);
+    }
+
+    /// Records that the client may have sent further input after another of its writes was acknowledged.
+    pub fn record_new_input(&mut self) {
+        self.scope.has_joined_client_writes = false;
     }
 
     /// Returns the value of `now()`, which its first use in a transaction fixes.
@@ -316,6 +323,7 @@ impl Session {
                 Box::pin(self.audit_commit_failure(error)).await;
             }
             self.token = receipt?.token;
+            self.scoped_client.record_token_use();
         }
         self.ddl_history.record_drops(dropped_names, catalog.as_deref());
         self.cursors.hold_cursors(holdable_cursors);

@@ -21,7 +21,6 @@ use rumordb_types::{
 };
 
 use super::Session;
-use super::cut::ReadKind;
 use super::snapshot::{CatalogSource, build_outdated_plan_error};
 use crate::node::Node;
 use crate::plan::build_undefined_table_error;
@@ -173,26 +172,6 @@ impl Session {
         Err(build_outdated_plan_error(&table.name))
     }
 
-    /// Selects the catalog that a query of `pg_catalog` describes. In a transaction block that query
-    /// is a read like any other, so it fixes the cut, unless the node cannot choose one yet.
-    pub(super) async fn select_described_catalog(&mut self) -> SqlResult<()> {
-        if self.transaction.cut.is_none()
-            && self.is_in_transaction_block()
-            && self.node.replication.is_ready()
-        {
-            self.refresh_token(ReadKind::BeforeWrite, &[]).await?;
-            if let Ok(read_plan) = self.choose_read_plan(ReadKind::Scan).await
-                // A writer must find a table whose DDL no cut can include before a heal.
-                && (self.get_settings().is_read_only()
-                    || self.get_transaction_catalog().is_within_cut(&read_plan.cut.vector))
-            {
-                self.record_read(read_plan.cut, read_plan.notices, read_plan.completeness);
-            }
-        }
-        self.refresh_catalog().await?;
-        self.restrict_catalog_to_cut().await
-    }
-
     /// Makes the statement resolve its names at the transaction's cut, if there is one.
     pub(super) async fn restrict_catalog_to_cut(&mut self) -> SqlResult<()> {
         if let Some(cut) = &self.transaction.cut {
@@ -305,10 +284,18 @@ impl Session {
 
     /// Waits briefly until a new transaction could read `table`, and returns whether it could.
     pub(super) async fn wait_for_definition(&mut self, table: &CatalogTable) -> bool {
+        self.wait_for_readable_cut(|cut| cut.covers(&table.creation.vector)).await
+    }
+
+    /// Waits briefly until the readable cut satisfies `predicate`, and returns whether it does.
+    pub(super) async fn wait_for_readable_cut(
+        &mut self,
+        predicate: impl Fn(&VersionVector) -> bool,
+    ) -> bool {
         let start_time = Instant::now();
         loop {
-            let view = self.node.replication.get_view();
-            let is_readable = view.get_readable_cut().vector.covers(&table.creation.vector);
+            let is_readable =
+                predicate(&self.node.replication.get_view().get_readable_cut().vector);
             if is_readable || start_time.elapsed() >= VISIBILITY_TIMEOUT {
                 return is_readable;
             }

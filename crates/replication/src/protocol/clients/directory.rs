@@ -7,9 +7,9 @@
 //! - The network is partitioned. So a node that is down, or whose read lease has ended, counts as
 //!   *unknown* until it has sent its clients. No lookup waits for that, but each reports the unknown nodes.
 //!
-//! An entry is *dormant* once its client is no longer active at its node. The next write there is
-//! announced, so lookups skip the entry, except while that node is unknown. The entries are also stored,
-//! for a node that restarts behind a partition.
+//! An entry is *dormant* once its node has replied that the client is no longer active, or its process has
+//! ended. The next write there is announced, so lookups skip the entry, except while that node is unknown.
+//! The entries are also stored, for a node that restarts behind a partition.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

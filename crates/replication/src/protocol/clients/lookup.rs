@@ -227,7 +227,11 @@ impl Lookup {
             };
             let is_old = entry.update_time + ACTIVITY_DURATION <= requests.send_time;
             let is_inactive = (is_old || !requests.has_writes) && !requests.has_recent_writes;
-            if is_complete && is_inactive && !requests.has_lost_writes {
+            // A mirror knows nothing of an idle connection, which writes without a further announcement.
+            let has_no_connection = requests.unanswered_mirrors.is_none()
+                || directory.outages.find_exit_report(writer).is_some()
+                || context.peers.states.removed.contains(writer);
+            if is_complete && is_inactive && has_no_connection && !requests.has_lost_writes {
                 directory.make_entry_dormant(client, writer, context.now);
             }
         }
