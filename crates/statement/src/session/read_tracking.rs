@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rumordb_catalog::CATALOG_TABLE_ID;
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_transaction::{MonotonicClock, RowReader, RowReservation, StatementWrite, WriteTarget};
 use rumordb_types::{Cut, Operation, SqlResult, TableSchema, VersionVector};
@@ -60,6 +61,11 @@ impl Session {
 
     /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.
     pub(super) fn record_statement_write(&mut self, plan: &PlanKind, index: usize) {
+        // A statement that copies its table adds catalog entries instead of rows.
+        let mutation = self.transaction.writes.get_mutation(index);
+        if mutation.is_some_and(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
+            return;
+        }
         let (assignments, recomputed_columns) = match plan {
             PlanKind::Modify(plan) => (plan.get_assignments(), &plan.recomputed_columns[..]),
             PlanKind::Insert(plan)
