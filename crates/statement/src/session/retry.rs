@@ -21,6 +21,12 @@ const MAX_RETRY_COUNT: u32 = 20;
 /// The next attempt of a large write must find a failed node down, to give it no task.
 const WRITE_RESTART_DELAY: Duration = Duration::from_secs(2);
 const MAX_WRITE_RESTART_COUNT: u32 = 3;
+/// The SQLSTATEs with which a valid statement can fail once a column is added, or its name has another
+/// type: ambiguous names, mismatched types and column counts, ungrouped columns and invalid literals.
+const DEFINITION_ERRORS: [&[u8; 5]; 11] = [
+    b"42601", b"42702", b"42725", b"42803", b"42804", b"42809", b"42846", b"42883", b"42P10",
+    b"22007", b"22P02",
+];
 
 /// The repetitions of one statement.
 pub(super) struct CutRetry {
@@ -62,10 +68,20 @@ impl Session {
                 SqlState::SYNTAX_ERROR if self.catalog_sync.is_lagging => {
                     Some(RetryReason::UnknownName)
                 }
+                state if DEFINITION_ERRORS.contains(&&state.0) && self.has_ddl_after_cut() => {
+                    Some(RetryReason::UnknownName)
+                }
                 SqlState::OUT_OF_MEMORY => Some(RetryReason::OutOfMemory),
                 _ => None,
             },
         )
+    }
+
+    /// Returns whether the statement was planned on a catalog with DDL that the cut of its transaction lacks.
+    fn has_ddl_after_cut(&self) -> bool {
+        let lacks_ddl = |cut: &Cut| !self.get_transaction_catalog().is_within_cut(&cut.vector);
+        self.snapshot.restricted_catalog.is_none()
+            && self.transaction.cut.as_ref().is_some_and(lacks_ddl)
     }
 
     /// Removes the cause of `error`, with which `plan` has failed, and returns whether it could.
@@ -76,6 +92,7 @@ impl Session {
         retry: &mut CutRetry,
     ) -> SqlResult<bool> {
         Ok(match self.find_retry_reason(error) {
+            Some(RetryReason::UnknownName) if matches!(plan.kind, PlanKind::Fetch(_)) => false,
             Some(RetryReason::OutdatedPlan | RetryReason::UnknownName) => {
                 self.is_resolved_by_newer_catalog(error, &plan.name_scope.catalog).await?
             }
