@@ -78,6 +78,9 @@ impl Session {
         if table.schema.columns != new_table.schema.columns {
             return Err(build_use_error(&table, COMMAND));
         }
+        let committed = self.get_committed_catalog();
+        let validator = &mut self.transaction.validator;
+        validator.record_write_target(&new_table, &mut self.ddl_history, &committed)?;
         self.insert_copied_rows(&new_table, rows, None).await?;
         self.commit_implicit_transaction().await
     }
