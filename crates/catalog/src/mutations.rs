@@ -206,6 +206,11 @@ impl Catalog {
         (Entry::build_batch_mutation(&entries), self.access_cut.clone())
     }
 
+    /// Returns the id of the last statement that has given `full_name` to a relation.
+    pub fn find_last_claim(&self, full_name: &str) -> Option<u64> {
+        self.names.find_last_claim(full_name).map(|claim| claim.id)
+    }
+
     /// Returns the last claim of the free name `full_name`, and the cut in which it is free.
     fn claim_name(&self, full_name: &str) -> SqlResult<(Option<u64>, Cut)> {
         if self.tables.contains_key(full_name) {

@@ -120,6 +120,14 @@ impl CatalogTable {
         (entry.build_mutation(), self.creation.clone())
     }
 
+    /// Returns whether `mutation` starts the private generation of this table.
+    pub fn gets_private_generation(&self, mutation: &Mutation) -> bool {
+        let mut entries = Entry::parse_mutation(mutation).flatten();
+        entries.any(|entry| {
+            entry.starts_private_generation() && entry.get_table_id() == self.original_id
+        })
+    }
+
     /// Returns whether `mutation` has DDL on this relation.
     pub fn is_altered_by(&self, mutation: &Mutation) -> bool {
         Entry::parse_mutation(mutation)

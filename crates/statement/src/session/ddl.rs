@@ -348,7 +348,7 @@ impl Session {
         }
         if self.scope.catalog.is_none() {
             // Another connection may have used a dropped name again. A later use is concurrent.
-            self.ddl_history.record_drops(Vec::new(), Some(&self.snapshot.catalog));
+            self.ddl_history.record_drops(Vec::new(), &self.snapshot.catalog);
         }
         bind_ddl_to_statement(&mut mutation, &read_cut, rand::random())?;
         let catalog = Arc::new(self.snapshot.catalog.apply_uncommitted(&mutation)?);

@@ -63,6 +63,8 @@ pub(super) struct TransactionScope {
     /// The privilege ids of the tables with `ON COMMIT DROP`.
     pub tables_to_drop: Vec<TableId>,
     pub rewritten_tables: Vec<RewrittenTable>,
+    /// The generation and the size in the commit of each of its first mutations.
+    pub encoded_sizes: Vec<(TableId, usize)>,
     pub store: StoreScope,
     /// The generations that its large writes have filled, also those of discarded statements.
     pub staged_generations: Vec<StagedGeneration>,
@@ -284,12 +286,13 @@ impl Session {
         let mut commit = transaction.start_commit();
         let (mutations, mut ddl, mut _registration) = (&mut commit.mutations, None, None);
         if let Some(catalog) = &catalog {
-            let names = self.ddl_history.list_dropped_names().chain(&dropped_names);
-            let dropped_names = Vec::from_iter(names.map(String::as_str));
+            let committed = self.get_committed_catalog();
+            let mut names = self.ddl_history.list_reloaded_names([catalog, &committed], mutations);
+            names.extend(dropped_names.iter().map(String::as_str));
             let time =
                 self.token.timestamp.compute_successor(self.node.replication.get_cluster_time().0);
             let first_loads =
-                catalog.finish_transaction(mutations, &dropped_names, rand::random(), time)?;
+                catalog.finish_transaction(mutations, &names, rand::random(), time)?;
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, mutations, commit.cut.as_ref()))
                 .await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
@@ -325,7 +328,10 @@ impl Session {
             self.token = receipt?.token;
             self.scoped_client.record_token_use();
         }
-        self.ddl_history.record_drops(dropped_names, catalog.as_deref());
+        if catalog.is_some() || !dropped_names.is_empty() {
+            let catalog = catalog.unwrap_or_else(|| self.get_committed_catalog());
+            self.ddl_history.record_drops(dropped_names, &catalog);
+        }
         self.cursors.hold_cursors(holdable_cursors);
         self.settings = ScopedSettings::new(self.settings.on_commit.clone());
         if let Some(mutations) = ddl {
@@ -403,6 +409,7 @@ impl Session {
         scope.deleted_conflicts.retain(|_, index| *index < mutation_count);
         scope.audit_records.retain(|(index, _)| *index < mutation_count);
         scope.rewritten_tables.retain(|rewritten| rewritten.mutation_index < mutation_count);
+        scope.encoded_sizes.truncate(mutation_count);
         scope.catalog = savepoint.catalog.clone();
         scope.catalog_base = Weak::new();
         scope.tables_to_drop.clone_from(&savepoint.tables_to_drop);
