@@ -88,6 +88,11 @@ impl Catalog {
         self.swept_generations.get(&id).or(self.find_drop(id)).is_some_and(VersionVector::is_empty)
     }
 
+    /// Returns whether the generation `id` is removed, also if it is in the recycle bin.
+    pub fn has_ended_generation(&self, id: TableId) -> bool {
+        self.ended_generations.contains_key(&id) || self.retired_generations.contains_key(&id)
+    }
+
     /// Returns whether a purge or a sweep has named the generation `id`. An erasure waits for those.
     pub fn is_purged_or_swept(&self, id: TableId) -> bool {
         self.is_purged(id) || self.swept_generations.contains_key(&id)

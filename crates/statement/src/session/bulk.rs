@@ -98,10 +98,8 @@ impl Session {
         &mut self,
         mapping: Arc<ColumnMapping>,
         batches: BatchStream,
-        staging: Option<&mut Option<StagedGeneration>>,
+        mut staging: Option<&mut Option<StagedGeneration>>,
     ) -> SqlResult<usize> {
-        let mut staging =
-            staging.filter(|generation| generation.is_some() || self.can_stage_rows());
         let max_input_bytes = match staging {
             Some(_) => BLOCK_INPUT_BYTES.min(self.node.replication.get_max_commit_size() / 2),
             None => BLOCK_INPUT_BYTES,
@@ -122,17 +120,22 @@ impl Session {
                 self.encode_batches(&mapping, &mut pending, is_full).await?;
             }
             match staging.as_deref_mut() {
-                Some(generation) => self.commit_blocks(&mapping, &mut pending, generation).await?,
-                None if is_full => self.check_blocks_fit(&mut pending)?,
-                None => {}
+                Some(generation) if generation.is_some() || self.can_stage_rows() => {
+                    self.commit_blocks(&mapping, &mut pending, generation).await?
+                }
+                staging if is_full => self.fit_blocks(&mapping, &mut pending, staging).await?,
+                _ => {}
             }
         }
-        if let Some(generation @ Some(_)) = staging {
+        if let Some(generation @ Some(_)) = staging.as_deref_mut() {
             self.encode_batches(&mapping, &mut pending, true).await?;
             self.commit_blocks(&mapping, &mut pending, generation).await?;
             return Ok(row_count);
         }
-        let body = if pending.blocks.is_empty() && row_count < MIN_BULK_ROW_COUNT {
+        let is_small = pending.blocks.is_empty()
+            && row_count < MIN_BULK_ROW_COUNT
+            && self.check_statement_fits_commit(pending.batch_byte_count).is_ok();
+        let body = if is_small {
             let batches = pending.batches;
             let build_operations = move || {
                 let rows = batches.iter().map(|batch| read_rows(batch.columns())).flatten_ok();
@@ -143,7 +146,10 @@ impl Session {
             )
         } else {
             self.encode_batches(&mapping, &mut pending, true).await?;
-            self.check_blocks_fit(&mut pending)?;
+            self.fit_blocks(&mapping, &mut pending, staging).await?;
+            if pending.blocks.is_empty() {
+                return Ok(row_count);
+            }
             // The commit copies the blocks.
             wait_for_free_memory(&self.node, measure_blocks(&pending.blocks)).await?;
             MutationBody::Blocks(pending.blocks)
@@ -248,14 +254,25 @@ impl Session {
         Ok(())
     }
 
-    /// Fails unless the transaction can hold the blocks of `pending` until its commit.
-    fn check_blocks_fit(&self, pending: &mut PendingRows) -> SqlResult<()> {
+    /// Fails unless the transaction can hold the blocks of `pending` until its commit, or `staging` takes them.
+    async fn fit_blocks(
+        &mut self,
+        mapping: &ColumnMapping,
+        pending: &mut PendingRows,
+        staging: Option<&mut Option<StagedGeneration>>,
+    ) -> SqlResult<()> {
         let byte_count = measure_blocks(&pending.blocks);
-        self.reserve_statement_memory(&mut pending.reservation, byte_count)?;
-        self.check_statement_fits_commit(byte_count)
+        let result = (self.reserve_statement_memory(&mut pending.reservation, byte_count))
+            .and_then(|()| self.check_statement_fits_commit(byte_count));
+        if let (Err(_), Some(generation)) = (&result, staging)
+            && self.wait_for_staging_replicas().await
+        {
+            return self.commit_blocks(mapping, pending, generation).await;
+        }
+        result
     }
 
-    /// Moves the blocks of `pending`, if it has any, to a chunk of `generation`.
+    /// Moves the blocks of `pending`, if it has any, to chunks of `generation`.
     async fn commit_blocks(
         &mut self,
         mapping: &ColumnMapping,
@@ -267,8 +284,17 @@ impl Session {
         }
         let target = self.open_generation(&mapping.table, generation).await?;
         let may_replace = self.has_privilege(&mapping.table, Privilege::Update);
-        let chunk = build_chunk(std::mem::take(&mut pending.blocks), may_replace);
-        target.token = target.commit_chunk(&self.node.replication, chunk).await?;
+        let replication = &self.node.replication;
+        while !pending.blocks.is_empty() {
+            let mut byte_count = 0;
+            let fits_chunk = |block: &&Block| {
+                byte_count += block.segment.len();
+                byte_count <= replication.get_max_commit_size() * 3 / 4
+            };
+            let block_count = pending.blocks.iter().take_while(fits_chunk).count().max(1);
+            let chunk = build_chunk(pending.blocks.drain(..block_count).collect(), may_replace);
+            target.token = target.commit_chunk(replication, chunk).await?;
+        }
         Ok(())
     }
 }

@@ -23,7 +23,8 @@ use rumordb_replication::service::{decode_message, encode_message};
 use rumordb_sql::{ResultColumn, convert_error};
 use rumordb_transaction::build_replacement_error;
 use rumordb_types::{
-    Cut, Mutation, Partition, RetryReason, SqlError, SqlResult, SqlState, TableId, TableSchema,
+    Cut, Mutation, NodeId, Partition, RetryReason, SqlError, SqlResult, SqlState, TableId,
+    TableSchema,
 };
 
 use super::row_writer::{ChunkTarget, WriteRequest, WriteResponse};
@@ -64,10 +65,34 @@ impl Session {
     /// Only then can none become void. Otherwise a write is one commit, which is lost whole or not at all.
     pub(super) fn can_stage_rows(&self) -> bool {
         let view = self.node.replication.get_view();
+        self.has_staging_replicas(|node| view.is_reconciled(node))
+    }
+
+    /// Waits until [`Self::can_stage_rows`] holds, and returns false after a timeout. Nodes count as down
+    /// or as lagging for a while after a start, and on an overloaded machine.
+    pub(super) async fn wait_for_staging_replicas(&mut self) -> bool {
+        let start_time = Instant::now();
+        while !self.can_stage_rows() {
+            let view = self.node.replication.get_view();
+            let is_reachable = |node| view.get_node_state(node) != NodeState::Down;
+            let timeout = match self.has_staging_replicas(is_reachable) {
+                true => PUBLICATION_TIMEOUT,
+                false => TAKEOVER_TIMEOUT,
+            };
+            if self.node.store.is_some() || start_time.elapsed() >= timeout {
+                return false;
+            }
+            tokio::time::sleep(STABILITY_POLL_INTERVAL).await;
+        }
+        true
+    }
+
+    fn has_staging_replicas(&self, is_current: impl Fn(NodeId) -> bool) -> bool {
+        let view = self.node.replication.get_view();
         let layout = view.get_layout();
         let is_redundant = |partition: &Partition| {
             let all = partition.replicas.iter().filter_map(|&node| layout.get_node(node));
-            let current = all.clone().filter(|node| view.is_reconciled(node.id));
+            let current = all.clone().filter(|node| is_current(node.id));
             current.clone().count() >= partition.replicas.len().min(2)
                 && (all.map(|node| &node.region).all_equal()
                     || !current.map(|node| &node.region).all_equal())
@@ -216,9 +241,10 @@ impl Session {
     /// Waits until every reachable node can read `chunks`, and they are stable. The adoption would else
     /// stay invisible with them, or outlast them if a disk or a region is lost.
     async fn wait_for_chunks(&mut self, chunks: &Cut) -> SqlResult<()> {
-        let (replication, start_time) = (&self.node.replication, Instant::now());
+        let (replication, start_time) = (self.node.replication.clone(), Instant::now());
         loop {
             let result = replication.wait_until_visible(chunks, TAKEOVER_TIMEOUT).await;
+            let has_replicas = self.wait_for_staging_replicas().await;
             let view = replication.get_view();
             let mut unpublished = chunks.vector.iter().filter(|&(origin, sequence)| {
                 view.get_readable_cut().vector.get_sequence(origin) < sequence
@@ -227,7 +253,7 @@ impl Session {
                 view.get_seals().select_valid_commits(&chunks.vector) != chunks.vector;
             let cause = match result {
                 _ if has_void_chunk => "some of its rows were lost with a disk".to_owned(),
-                _ if !self.can_stage_rows() => "too few replicas are reachable".to_owned(),
+                _ if !has_replicas => "too few replicas are reachable".to_owned(),
                 Ok(()) if view.get_stable_cut().vector.covers(&chunks.vector) => return Ok(()),
                 Ok(()) if start_time.elapsed() < PUBLICATION_TIMEOUT => {
                     tokio::time::sleep(STABILITY_POLL_INTERVAL).await;

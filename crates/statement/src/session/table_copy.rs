@@ -6,15 +6,19 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast;
+use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, Privilege};
 use rumordb_query::is_repeatable;
-use rumordb_transaction::TableUse;
-use rumordb_types::{Operation, RetryReason, SqlError, SqlResult, SqlState, Value};
+use rumordb_transaction::{TableUse, measure_blocks};
+use rumordb_types::{
+    Mutation, MutationBody, Operation, RetryReason, SqlError, SqlResult, SqlState, Value,
+};
 
 use super::cut::ReadKind;
 use super::merge::{add_source_hint, build_repeated_match_error};
-use super::rewrite::{RewrittenTable, build_copy_mapping, build_copy_query};
+use super::rewrite::{RewrittenTable, build_copy_mapping, build_copy_query, build_query};
 use super::{Arguments, Session};
+use crate::parser::syntax::quote_relation_name;
 use crate::plan::{ColumnMapping, InsertSource, MatchedRows, PlanKind};
 use crate::values::read_rows;
 
@@ -29,10 +33,35 @@ pub(super) fn measure_encoding(operations: &[Operation]) -> usize {
 }
 
 impl Session {
-    /// Fails with [`RetryReason::LargeWrite`] if no commit can hold the `encoded_size` bytes of a statement.
-    pub(super) fn check_statement_fits_commit(&self, encoded_size: usize) -> SqlResult<()> {
-        let result = self.node.replication.check_commit_size(encoded_size);
+    /// Fails with [`RetryReason::LargeWrite`] if the commit cannot hold the `encoded_size` bytes of a
+    /// statement beside the earlier writes of the transaction.
+    pub(super) fn check_statement_fits_commit(&mut self, encoded_size: usize) -> SqlResult<()> {
+        // No write is smaller in memory than in a commit.
+        let max_size = encoded_size + self.transaction.writes.get_byte_count();
+        if max_size <= self.node.replication.get_max_commit_size() {
+            return Ok(());
+        }
+        let size = encoded_size + self.measure_earlier_writes();
+        let result = self.node.replication.check_commit_size(size);
         result.map_err(|error| error.with_retry_reason(RetryReason::LargeWrite))
+    }
+
+    /// Returns the bytes that the rows of the transaction take in its commit. That omits the writes to the
+    /// generations that it has staged or removed.
+    fn measure_earlier_writes(&mut self) -> usize {
+        let catalog = self.get_transaction_catalog();
+        let (writes, sizes) = (&self.transaction.writes, &mut self.scope.encoded_sizes);
+        while let Some(Mutation { schema, body }) = writes.get_mutation(sizes.len()) {
+            let size = match body {
+                MutationBody::Operations(operations) => measure_encoding(operations),
+                MutationBody::Blocks(blocks) => measure_blocks(blocks),
+            };
+            sizes.push((schema.id, size));
+        }
+        let sizes = self.scope.encoded_sizes.iter().filter(|(id, _)| {
+            self.find_staging_cut(*id).is_none() && !catalog.has_ended_generation(*id)
+        });
+        sizes.map(|(_, size)| size).sum()
     }
 
     /// Marks `error` as [`RetryReason::LargeWrite`] if the statement lacks memory because its writes take
@@ -76,27 +105,19 @@ impl Session {
             return Err(add_source_hint(cause));
         }
         let rewritten = self.start_table_copy(table, command).await?;
-        let batches = self.collect_query(&count_query, arguments, Vec::new()).await?;
-        let rows = batches
-            .iter()
-            .map(|batch| read_rows(batch.columns()))
-            .collect::<SqlResult<Vec<_>>>()?;
-        let [Value::Integer(changed_count), Value::Integer(max_match_count)] =
-            rows.concat().concat()[..]
-        else {
-            return Err(SqlError::internal("the count of the changed rows is not two integers"));
-        };
+        let [changed_count, max_match_count] = self.fetch_counts(&count_query, arguments).await?;
         if command == "MERGE" && max_match_count > 1 {
             return Err(build_repeated_match_error());
         }
         let mut sources =
             vec![(build_copy_mapping(table, &[])?, changed_rows.build_unmatched_query()?)];
-        let mut inserts = Vec::new();
+        let (mut inserts, mut changes_key) = (Vec::new(), false);
         for action in actions {
             if let PlanKind::Modify(plan) = action
                 && let Some(rows) = &plan.matched_rows
                 && let Some((columns, query)) = rows.build_updated_query(max_match_count > 1)?
             {
+                changes_key |= columns.iter().any(|index| table.schema.primary_key.contains(index));
                 sources.push((build_copy_mapping(table, &columns)?, query));
             } else if let PlanKind::Insert(plan) = action
                 && let InsertSource::Query { query, mapping, .. } = &plan.source
@@ -108,7 +129,47 @@ impl Session {
         let first_insert = sources.len();
         sources.extend(inserts);
         let row_counts = self.finish_table_copy(table, rewritten, sources, arguments).await?;
-        Ok(changed_count as usize + row_counts[first_insert..].iter().sum::<usize>())
+        if changes_key {
+            self.check_keys_are_unique(table, command, row_counts.iter().sum()).await?;
+        }
+        Ok(changed_count + row_counts[first_insert..].iter().sum::<usize>())
+    }
+
+    /// Fails unless the copy of `table` has all its `row_count` rows. A staged row counts as a resend of an
+    /// equal one with its key, so the two would merge without a conflict.
+    async fn check_keys_are_unique(
+        &mut self,
+        table: &CatalogTable,
+        command: &str,
+        row_count: usize,
+    ) -> SqlResult<()> {
+        let name = quote_relation_name(&table.sql_name);
+        let query = build_query(&format!("SELECT count(*) FROM {name}"))?;
+        let [key_count] = self.fetch_counts(&query, &Arguments::default()).await?;
+        if key_count == row_count {
+            return Ok(());
+        }
+        let message = format!(
+            "{command} would leave {row_count} rows with {key_count} primary keys in table \"{}\"",
+            table.name
+        );
+        Err(SqlError::new(SqlState(*b"23505"), message))
+    }
+
+    /// Returns the only row of `query`, which has `N` counts.
+    async fn fetch_counts<const N: usize>(
+        &mut self,
+        query: &Arc<ast::Statement>,
+        arguments: &Arguments,
+    ) -> SqlResult<[usize; N]> {
+        let batches = self.collect_query(query, arguments, Vec::new()).await?;
+        let rows: Vec<_> = batches.iter().map(|batch| read_rows(batch.columns())).try_collect()?;
+        let counts = rows.concat().concat().into_iter().filter_map(|value| match value {
+            Value::Integer(count) => Some(count as usize),
+            _ => None,
+        });
+        let error = || SqlError::internal(format!("expected a row of {N} counts"));
+        counts.collect_array().ok_or_else(error)
     }
 
     /// Fails with `cause`, unless that is the size of the writes and the role may read and truncate `table`.
