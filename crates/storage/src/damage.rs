@@ -183,7 +183,7 @@ impl Storage {
             StoredSegment::build_descriptor,
         );
         let files = manifest.list_referenced_files();
-        let directory = self.files.quarantine_files(&manifest.encode_contents()?, &files)?;
+        let directory = self.files.quarantine_files(Some(&manifest.encode_contents()?), &files)?;
         tracing::error!(%partition, ?directory, "set aside a damaged replica");
         self.verification.lock().emptied_partitions.insert(partition);
         let mut state = State::clone(&self.state.load());

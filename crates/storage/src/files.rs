@@ -101,12 +101,15 @@ impl FileStore {
         }
     }
 
-    /// Returns the files that were last set aside, with small caches. They must only be read.
-    pub fn open_last_damaged_directory(&self, options: &StorageOptions) -> Option<Self> {
-        let number = self.find_last_damaged_number().ok().flatten()?;
+    /// Returns the files of each directory below [`DAMAGED_DIRECTORY`], the last one first.
+    pub fn open_damaged_directories(&self, options: &StorageOptions) -> Vec<Self> {
         let options = StorageOptions { cache_byte_count: options.cache_byte_count / 8, ..*options };
-        let root = Path::new(DAMAGED_DIRECTORY).join(number.to_string());
-        Some(Self { root, ..Self::new(self.file_system.clone(), &options) })
+        let open_directory = |number: u64| {
+            let root = Path::new(DAMAGED_DIRECTORY).join(number.to_string());
+            Self { root, ..Self::new(self.file_system.clone(), &options) }
+        };
+        let numbers = self.list_damaged_numbers().unwrap_or_default();
+        numbers.into_iter().rev().map(open_directory).collect()
     }
 
     /// Returns whether a segment of `byte_count` bytes is too large to be part of the manifest.
@@ -224,11 +227,13 @@ impl FileStore {
     /// that. Logs are copied, because other replicas share them. Open handles stay readable.
     pub fn quarantine_files(
         &self,
-        manifest: &[u8],
+        manifest: Option<&[u8]>,
         files: &BTreeSet<FileId>,
     ) -> SqlResult<PathBuf> {
         let (root, file_system) = (self.create_damaged_directory()?, &self.file_system);
-        file_system.replace_file(&root.join(MANIFEST_PATH), manifest)?;
+        if let Some(manifest) = manifest {
+            file_system.replace_file(&root.join(MANIFEST_PATH), manifest)?;
+        }
         for file in files {
             let path = file.build_path();
             let result = match file {
@@ -244,15 +249,15 @@ impl FileStore {
         Ok(root)
     }
 
-    fn find_last_damaged_number(&self) -> SqlResult<Option<u64>> {
+    fn list_damaged_numbers(&self) -> SqlResult<BTreeSet<u64>> {
         let names = self.file_system.list_directory(Path::new(DAMAGED_DIRECTORY))?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).max())
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
     fn create_damaged_directory(&self) -> SqlResult<PathBuf> {
         let parent = Path::new(DAMAGED_DIRECTORY);
         self.file_system.create_directory(parent)?;
-        let last_number = self.find_last_damaged_number()?;
+        let last_number = self.list_damaged_numbers()?.pop_last();
         let root = parent.join(last_number.unwrap_or(0).saturating_add(1).to_string());
         self.file_system.create_directory(&root.join(DIRECTORY))?;
         Ok(root)

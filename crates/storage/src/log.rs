@@ -2,8 +2,10 @@
 //!
 //! A record is a header, the deltas without the bytes of their segments, and those bytes. So a block
 //! is read from the log in place until compaction merges it. A file is never appended to after a
-//! failure or a restart, which confines a torn record to the end of its file.
+//! failure or a restart, which confines a torn record to the end of its file. Any other invalid record is
+//! damaged, and the replay continues after it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -109,19 +111,42 @@ impl LogWriter {
     }
 }
 
-/// Passes the deltas and segment locations of each record of `id` to `apply_record`, up to the first
-/// invalid record. Returns the size of the valid ones.
+/// What a replay has found in one log.
+pub(crate) struct ReplayedLog {
+    /// The end of the last record that it has passed on.
+    pub length: u64,
+    /// Whether the log has bytes that belong to no such record.
+    pub has_invalid_bytes: bool,
+    /// The offset of an invalid record before a valid one. A crash can tear only the last record.
+    pub damage_offset: Option<u64>,
+}
+
+/// Passes the deltas and segment locations of each intact record of `id` to `apply_record`.
 pub(crate) fn replay_log(
     id: FileId,
     files: &FileStore,
     mut apply_record: impl FnMut(&[SegmentDelta], &[FileRange]) -> SqlResult<()>,
-) -> SqlResult<u64> {
+) -> SqlResult<ReplayedLog> {
     let file = files.open_file(id)?;
     // The previous process may have ended between a write and its synchronization.
     file.sync_data()?;
     let description = describe_log(id);
     let (mut offset, length) = (0, file.get_length()?);
-    while let Some((encoded, mut segments)) = read_record(&*file, offset, length, &description)? {
+    let mut damage_offset = None;
+    while offset < length {
+        let Some((encoded, mut segments)) = read_record(&*file, offset, length, &description)?
+        else {
+            let offsets = list_later_records(&*file, offset, length, &description)?;
+            damage_offset = damage_offset.or(offsets.first().map(|_| offset));
+            let Some(next_offset) = choose_next_record(&*file, offset, length, offsets)? else {
+                break;
+            };
+            tracing::error!(
+                "skipping the damaged bytes {offset} to {next_offset} of {description}"
+            );
+            offset = next_offset;
+            continue;
+        };
         let (mut deltas, lengths): (Vec<SegmentDelta>, Vec<u64>) =
             decode_value(&encoded, &description)?;
         offset += HEADER_LENGTH + encoded.len() as u64;
@@ -139,26 +164,77 @@ pub(crate) fn replay_log(
             length - offset
         );
     }
-    Ok(offset)
+    let has_invalid_bytes = offset < length || damage_offset.is_some();
+    Ok(ReplayedLog { length: offset, has_invalid_bytes, damage_offset })
 }
 
-/// Fails if a valid record of `id` follows an invalid one. A crash can tear only the last record.
+/// Fails if a valid record of `id` follows an invalid one.
 pub(crate) fn verify_log(id: FileId, files: &FileStore) -> SqlResult<()> {
-    let valid_length = replay_log(id, files, |_, _| Ok(()))?;
-    let file = files.open_file(id)?;
-    let (description, length) = (describe_log(id), file.get_length()?);
-    let mut rest = vec![0; (length - valid_length) as usize];
-    file.read_exact_at(&mut rest, valid_length)?;
-    let is_version = |bytes: &[u8]| {
-        (MIN_FORMAT_VERSION..=FORMAT_VERSION).any(|version| bytes == version.to_le_bytes())
-    };
-    for (offset, bytes) in (valid_length..).zip(rest.windows(size_of::<u32>())) {
-        if is_version(bytes) && read_record(&*file, offset, length, &description)?.is_some() {
-            let reason = format!("the record at offset {valid_length} is damaged");
-            return Err(build_corruption_error(&description, reason));
+    let Some(offset) = replay_log(id, files, |_, _| Ok(()))?.damage_offset else { return Ok(()) };
+    let reason = format!("the record at offset {offset} is damaged");
+    Err(build_corruption_error(&describe_log(id), reason))
+}
+
+/// Returns the offsets after `start` at which the bytes have the version and the checksum of a record.
+fn list_later_records(
+    file: &dyn File,
+    start: u64,
+    file_length: u64,
+    description: &str,
+) -> SqlResult<Vec<u64>> {
+    let mut rest = vec![0; (file_length - start) as usize];
+    file.read_exact_at(&mut rest, start)?;
+    let mut offsets = Vec::new();
+    for (offset, bytes) in (start..).zip(rest.array_windows()) {
+        if is_known_version(u32::from_le_bytes(*bytes))
+            && read_record(file, offset, file_length, description)?.is_some()
+        {
+            offsets.push(offset);
         }
     }
-    Ok(())
+    Ok(offsets)
+}
+
+/// Returns the first of `offsets` that is known to start a record, after the invalid one at `start`. A value
+/// inside a record can look like one. So the lengths in the headers must lead from `start` to that offset, or
+/// from it to the end of the file.
+fn choose_next_record(
+    file: &dyn File,
+    start: u64,
+    file_length: u64,
+    offsets: Vec<u64>,
+) -> SqlResult<Option<u64>> {
+    let list_boundaries = |mut offset: u64| {
+        let mut boundaries = BTreeSet::new();
+        while offset.saturating_add(HEADER_LENGTH) <= file_length {
+            let mut header = [0; HEADER_LENGTH as usize];
+            file.read_exact_at(&mut header, offset)?;
+            let (version, _, length) = parse_header(&header);
+            if !is_known_version(version) {
+                break;
+            }
+            offset = (offset + HEADER_LENGTH).saturating_add(length);
+            boundaries.insert(offset);
+        }
+        SqlResult::Ok(boundaries)
+    };
+    let boundaries = list_boundaries(start)?;
+    for offset in offsets {
+        if boundaries.contains(&offset) || list_boundaries(offset)?.contains(&file_length) {
+            return Ok(Some(offset));
+        }
+    }
+    Ok(None)
+}
+
+fn is_known_version(version: u32) -> bool {
+    (MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version)
+}
+
+/// Returns the format version, the length of the deltas, and that of the deltas and the segments.
+fn parse_header(mut header: &[u8]) -> (u32, u64, u64) {
+    let (version, deltas_length) = (header.get_u32_le(), header.get_u64_le());
+    (version, deltas_length, deltas_length.saturating_add(header.get_u64_le()))
 }
 
 fn describe_log(id: FileId) -> String {
@@ -177,19 +253,17 @@ fn read_record(
     };
     let mut header = [0; HEADER_LENGTH as usize];
     file.read_exact_at(&mut header, offset)?;
-    let mut fields = &header[..];
-    let (version, deltas_length) = (fields.get_u32_le(), fields.get_u64_le());
-    let length = deltas_length.saturating_add(fields.get_u64_le());
+    let (version, deltas_length, length) = parse_header(&header);
     if length > available {
         return Ok(None);
     }
     let mut contents = vec![0; length as usize];
     file.read_exact_at(&mut contents, offset + HEADER_LENGTH)?;
-    let checked_header = &header[..header.len() - fields.len()];
-    if compute_checksum([checked_header, &contents].into_iter()) != fields.get_u32_le() {
+    let (checked_header, mut checksum) = header.split_at(header.len() - size_of::<u32>());
+    if compute_checksum([checked_header, &contents].into_iter()) != checksum.get_u32_le() {
         return Ok(None);
     }
-    if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
+    if !is_known_version(version) {
         return Err(build_corruption_error(
             description,
             format!("unknown format version {version}"),

@@ -207,7 +207,7 @@ impl ReplicaDescriptor {
                 let commits = descriptor.commits.summary.clone();
                 match StoredSegment::open(descriptor, files) {
                     Ok(segment) => table.segments.push(Arc::new(segment)),
-                    Err(_) => gaps.push(commits),
+                    Err(_) => gaps.extend(commits.sequences),
                 }
             }
             replica.tables.insert(table.schema.id, Arc::new(table));

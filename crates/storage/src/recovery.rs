@@ -2,6 +2,7 @@
 
 mod salvage;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use crate::damage::Verification;
 use crate::files::{FileId, FileStore};
 use crate::log::{replay_log, verify_log};
 use crate::manifest::Manifest;
+use crate::segment_delta::SegmentDelta;
 use crate::state::State;
 use crate::storage::{Storage, StorageOptions, Writer};
 
@@ -62,25 +64,33 @@ impl Storage {
         } else if !files.list_files()?.is_empty() {
             return Err(build_corruption_error("the storage directory", "it has no manifest"));
         }
-        let storage = Self::recover_state(files, manifest, clock, options)?;
+        let (storage, damaged_logs) = Self::recover_state(files, manifest, clock, options)?;
+        let is_copied = !damaged_logs.is_empty()
+            && (storage.files.quarantine_files(None, &damaged_logs))
+                .inspect(|directory| tracing::error!(?directory, "copied the damaged logs"))
+                .inspect_err(|error| tracing::error!(%error, "cannot copy the damaged logs"))
+                .is_ok();
         let mut state = State::clone(&storage.state.load());
         let is_new = state.adopt_partitions(partitions)?;
         storage.state.store(Arc::new(state));
         storage.write_checkpoint(|_| is_new)?;
-        storage.finish_resolution();
-        if let Err(error) = storage.open_salvaged_replicas() {
-            tracing::warn!(%error, "cannot read the replicas that were set aside");
+        // The next start would copy the same logs again.
+        if is_copied && let Err(error) = storage.write_checkpoint(|_| true) {
+            tracing::warn!(%error, "cannot write a checkpoint");
         }
+        storage.finish_resolution();
+        storage.open_salvaged_replicas();
         Ok(Arc::new(storage))
     }
 
-    /// Loads `manifest` and applies the logs that follow it.
+    /// Loads `manifest` and applies the logs that follow it. Also returns the logs that are damaged, or have
+    /// commits which follow a lost record.
     fn recover_state(
         files: FileStore,
         manifest: Option<Manifest>,
         clock: Arc<dyn Clock>,
         options: StorageOptions,
-    ) -> SqlResult<Self> {
+    ) -> SqlResult<(Self, BTreeSet<FileId>)> {
         let stored_files = files.list_files()?;
         let manifest_number = manifest.as_ref().map_or(0, |manifest| manifest.file_number);
         stored_files.iter().for_each(|file| files.reserve_number(file.get_number()));
@@ -107,19 +117,33 @@ impl Storage {
             is_erasure_awaited: Default::default(),
             is_discard_awaited: Default::default(),
         };
+        let (mut damaged_logs, mut follows_invalid_bytes) = (BTreeSet::new(), false);
         for log in select_later_logs(stored_files, manifest_number) {
-            let log_byte_count = replay_log(log, &storage.files, |deltas, segment_locations| {
+            let mut has_gap = false;
+            let replayed = replay_log(log, &storage.files, |deltas, segment_locations| {
                 let (state, byte_count) = storage.compute_next_state(deltas, segment_locations)?;
+                has_gap |= deltas.iter().any(|delta| lacks_commits(&state, delta));
                 writer.log_byte_count += byte_count;
                 storage.publish_state(&mut writer, state, deltas);
                 Ok(())
             })?;
-            writer.log_byte_count += log_byte_count;
+            writer.log_byte_count += replayed.length;
+            if replayed.damage_offset.is_some() || (follows_invalid_bytes && has_gap) {
+                damaged_logs.insert(log);
+            }
+            follows_invalid_bytes |= replayed.has_invalid_bytes;
         }
         *storage.writer.lock() = writer;
         *storage.verification.lock() = Verification::new(&storage.state.load());
-        Ok(storage)
+        Ok((storage, damaged_logs))
     }
+}
+
+/// Returns whether `state` has the replica of `delta`, and that lacks some of its commits.
+fn lacks_commits(state: &State, delta: &SegmentDelta) -> bool {
+    state.replicas.get(&delta.partition).is_some_and(|replica| {
+        delta.ranges.iter().any(|range| replica.vector.get_sequence(range.origin) < range.to)
+    })
 }
 
 /// Returns the logs of `files` that follow the manifest with `manifest_number`.
@@ -143,6 +167,7 @@ pub fn export_stored_replica(
     for log in select_later_logs(files.list_files()?, manifest.file_number) {
         verify_log(log, &files)?;
     }
-    Storage::recover_state(files, Some(manifest), Arc::new(SystemClock), options)?
-        .export_replica(partition, output)
+    let (storage, _) =
+        Storage::recover_state(files, Some(manifest), Arc::new(SystemClock), options)?;
+    storage.export_replica(partition, output)
 }
