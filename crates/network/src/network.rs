@@ -230,6 +230,15 @@ impl Network {
         *self.state.open_peer(node).address.lock() = Some(address);
     }
 
+    /// Returns whether an attempt to connect to `node` has failed since the previous call. Another node may
+    /// have taken its address, while its own connections show it as up.
+    pub fn take_connection_failure(&self, node: NodeId) -> bool {
+        self.state
+            .open_peer(node)
+            .has_failed_connection
+            .swap(false, std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Returns the traffic totals of `class`.
     pub fn get_traffic_counts(&self, class: TrafficClass) -> TrafficCounts {
         self.state.counters[class as usize].get_counts()

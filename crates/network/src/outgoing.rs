@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -118,10 +119,13 @@ impl OutgoingConnection {
             let pending_call = peer.record_pending_call();
             // The box keeps the handshake's state out of the long-lived task.
             let handshake = Box::pin(connect_to_peer(&state, &peer, class));
-            let stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-                Ok(Ok(stream)) => stream,
-                Ok(Err(error)) => return error,
-                Err(elapsed) => return elapsed.into(),
+            let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
+            let stream = match result.map_err(io::Error::from).flatten() {
+                Ok(stream) => stream,
+                Err(error) => {
+                    peer.has_failed_connection.store(true, Ordering::Relaxed);
+                    return error;
+                }
             };
             drop(pending_call);
             let connection =

@@ -23,6 +23,8 @@ pub struct Peer {
     pub address: Mutex<Option<SocketAddr>>,
     /// The version in its latest membership packet.
     pub protocol_version: Mutex<Option<u8>>,
+    /// Whether an attempt to connect has failed since the last check of `address`.
+    pub has_failed_connection: AtomicBool,
     is_down: AtomicBool,
     outgoing_connections: Mutex<[Option<Arc<OutgoingConnection>>; CLASS_COUNT]>,
     incoming_connections: Mutex<[Option<CancellationToken>; CLASS_COUNT]>,
@@ -41,6 +43,7 @@ impl Peer {
             id,
             address: Mutex::default(),
             protocol_version: Mutex::default(),
+            has_failed_connection: AtomicBool::new(false),
             is_down: AtomicBool::new(false),
             outgoing_connections: Mutex::default(),
             incoming_connections: Mutex::default(),

@@ -92,8 +92,8 @@ pub async fn wait_for_free_ports(address: IpAddr, ports: [u16; 3]) {
 }
 
 /// Gives `network` the address of each member of `states`, until replication stops. The `configured`
-/// address of a member replaces the one with which it was added. The host of a member that is down is
-/// resolved again, because that may return with a new IP address.
+/// address of a member replaces the one with which it was added. The host of a member that is down, or to
+/// which a connection has failed to open, is resolved again, because it may have a new IP address.
 pub async fn update_peer_addresses(
     network: Arc<Network>,
     configured: BTreeMap<NodeId, MemberAddress>,
@@ -101,7 +101,10 @@ pub async fn update_peer_addresses(
 ) {
     let (mut resolved, membership) = (BTreeMap::new(), network.subscribe_membership());
     loop {
-        resolved.retain(|node, _| !membership.borrow().down_nodes.contains(node));
+        resolved.retain(|&node, _| {
+            !network.take_connection_failure(node)
+                && !membership.borrow().down_nodes.contains(&node)
+        });
         let state = states.borrow_and_update().clone();
         let members = state.members.iter().filter(|(node, _)| !state.is_removed(**node));
         let unresolved = members.filter_map(|(node, member)| {

@@ -142,7 +142,6 @@ def check_rejoin_at_new_addresses(directory, node_count, new_addresses, query):
 
 
 @needs_mount_namespace
-@pytest.mark.xfail(strict=True, reason="calls to the old address keep the peer from being resolved")
 def test_nodes_that_swap_their_addresses_rejoin(tmp_path):
     check_rejoin_at_new_addresses(
         tmp_path, 3, ["127.0.77.3", "127.0.77.2"], "SELECT count(*) FROM pg_stat_activity"
