@@ -3,7 +3,8 @@
 //! `expiry` commits the expiries of retention policies, and lets storage discard the rows that no
 //! transaction reads. `purge` runs the purges of expired rows, of the `recycle_bin` and of deleted
 //! values (`erasure`), each at a frontier that all members have confirmed. `full_disk` fetches the DDL
-//! that can free a full disk. `staging` discards the rows of aborted large writes. `remote` has the requests with which nodes coordinate all this.
+//! that can free a full disk, and `published_ddl` that in a backlog.
+//! `staging` discards the rows of aborted large writes. `remote` has the requests with which nodes coordinate all this.
 //!
 //! A transaction holds [`Maintenance::pin_cuts`] while it reads. `VACUUM` and `PURGE` call
 //! [`erase_deleted_values`] and [`purge_generations`], and wait for the result.
@@ -12,6 +13,7 @@ mod conflict_copies;
 mod erasure;
 mod expiry;
 mod full_disk;
+mod published_ddl;
 mod purge;
 mod recycle_bin;
 mod remote;
@@ -37,6 +39,8 @@ pub use upgrade_scrub::scrub_legacy_upserts;
 use self::erasure::LogRetirement;
 use self::erasure::preparation::ErasureSchedule;
 use self::expiry::CutPins;
+use self::published_ddl::PublishedDdl;
+use self::recycle_bin::RemovalTimes;
 use self::staging::StagingStates;
 
 /// The maintenance state of one node.
@@ -46,6 +50,8 @@ pub struct Maintenance {
     log_retirement: LogRetirement,
     erasure_schedule: ErasureSchedule,
     staging_states: StagingStates,
+    published_ddl: PublishedDdl,
+    removal_times: RemovalTimes,
     forced_purges: Counter,
 }
 
@@ -58,6 +64,8 @@ impl Maintenance {
             log_retirement: LogRetirement::default(),
             erasure_schedule: ErasureSchedule::default(),
             staging_states: StagingStates::default(),
+            published_ddl: PublishedDdl::default(),
+            removal_times: RemovalTimes::default(),
             forced_purges: Counter::default(),
         });
         remote::register_service(&maintenance);
@@ -68,6 +76,7 @@ impl Maintenance {
     pub fn build_tasks(self: &Arc<Self>) -> Vec<BoxFuture<'static, ()>> {
         vec![
             full_disk::run_full_disk_rounds(self.replication.clone()).boxed(),
+            published_ddl::run_fetch_rounds(self.clone()).boxed(),
             expiry::run_expiry_rounds(self.clone()).boxed(),
             purge::run_purge_rounds(self.clone()).boxed(),
             staging::run_staging_rounds(self.clone()).boxed(),

@@ -3,14 +3,14 @@
 //! One replica of each partition first copies the conflicts that the purge would remove, in as many
 //! commits as they need. The purge depends on those commits, so no cut lacks a conflict.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_catalog::{RetiredGeneration, build_generation_purge};
+use rumordb_catalog::{Catalog, RetiredGeneration, build_generation_purge};
 use rumordb_replication::service::{convert_join_error, get_node_name};
 use rumordb_replication::{NodeState, Replication};
 use rumordb_storage::{ConflictFilter, TimeReport, build_forced_purge_conflicts};
@@ -28,6 +28,31 @@ const JOB_GENERATION_COUNT: usize = 1024;
 /// How long a statement waits for the members to confirm its purge.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The wall time of a majority of the nodes at which this process has first seen each retired generation.
+#[derive(Default)]
+pub(crate) struct RemovalTimes(Mutex<BTreeMap<TableId, u64>>);
+
+impl RemovalTimes {
+    /// Returns a wall time that no single clock has moved before the removal of `retired`. The wall clock of
+    /// its node may have been behind. The cluster clock is not, but it can stay ahead for years.
+    fn find_time(&self, retired: &RetiredGeneration) -> u64 {
+        let first_seen_time = self.0.lock().get(&retired.id).copied().unwrap_or(u64::MAX);
+        retired.cut.timestamp.0.max(retired.unix_microseconds).min(first_seen_time)
+    }
+
+    fn has_new_generation(&self, catalog: &Catalog) -> bool {
+        let times = self.0.lock();
+        catalog.list_retired_generations().any(|retired| !times.contains_key(&retired.id))
+    }
+
+    /// Keeps an entry for each generation in the recycle bin of `catalog`. The new ones get `majority_time`.
+    fn record_generations(&self, catalog: &Catalog, majority_time: u64) {
+        let mut times = self.0.lock();
+        let ids = catalog.list_retired_generations().map(|retired| retired.id);
+        *times = ids.map(|id| (id, times.get(&id).copied().unwrap_or(majority_time))).collect();
+    }
+}
+
 /// Returns the purges of the whole recycle bin. Those of recent generations are optional while space is ample.
 pub async fn list_purge_jobs(maintenance: &Arc<Maintenance>) -> Vec<PurgeJob> {
     let (replication, storage) = (&maintenance.replication, maintenance.replication.get_storage());
@@ -35,19 +60,20 @@ pub async fn list_purge_jobs(maintenance: &Arc<Maintenance>) -> Vec<PurgeJob> {
     if catalog.list_retired_generations().next().is_none() {
         return Vec::new();
     }
-    // The wall clock of a removal's node may have been behind. The cluster clock is not, but it can jump.
-    let cluster_time = replication.get_cluster_time().0;
-    let is_due = |retired: &RetiredGeneration, now: u64| {
-        let wall_age = now.saturating_sub(retired.unix_microseconds);
-        let cluster_age = cluster_time.saturating_sub(retired.cut.timestamp.0);
-        Duration::from_micros(wall_age.min(cluster_age)) >= period
-    };
     let mut now = SystemClock.get_unix_microseconds();
+    let removal_times = &maintenance.removal_times;
+    let is_due = |retired: &RetiredGeneration, now: u64| {
+        Duration::from_micros(now.saturating_sub(removal_times.find_time(retired))) >= period
+    };
     // One clock that is ahead must not empty the bin.
-    if catalog.list_retired_generations().any(|retired| is_due(retired, now)) {
+    if removal_times.has_new_generation(&catalog)
+        || catalog.list_retired_generations().any(|retired| is_due(retired, now))
+    {
         let reports = fetch_time_reports(replication, Vec::new()).await;
         let node_count = replication.list_node_states().len();
-        now = TimeReport::find_majority_time(&reports, node_count).unwrap_or(0);
+        let majority_time = TimeReport::find_majority_time(&reports, node_count);
+        majority_time.inspect(|&time| removal_times.record_generations(&catalog, time));
+        now = majority_time.unwrap_or(0);
     }
     let excess_ids = fetch_excess_generations(replication).await;
     let (due, recent) = catalog

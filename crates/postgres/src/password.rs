@@ -8,7 +8,7 @@ use itertools::Itertools;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 use ring::digest;
 use rumordb_catalog::{PasswordVerifier, Permission};
-use rumordb_maintenance::fetch_peer_catalog;
+use rumordb_maintenance::{Maintenance, fetch_peer_catalog};
 use rumordb_replication::Replication;
 use rumordb_statement::Principal;
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -25,17 +25,23 @@ pub struct RoleDirectory {
     administrator_verifier: PasswordVerifier,
     cluster_key: [u8; 32],
     replication: Arc<Replication>,
+    maintenance: Arc<Maintenance>,
 }
 
 impl RoleDirectory {
     /// Returns the role of `config` and those in the catalog of `replication`.
-    pub fn new(config: &PostgresConfig, replication: Arc<Replication>) -> SqlResult<Self> {
+    pub fn new(
+        config: &PostgresConfig,
+        replication: Arc<Replication>,
+        maintenance: Arc<Maintenance>,
+    ) -> SqlResult<Self> {
         let salt = derive_salt(&config.token_key, &config.user);
         Ok(Self {
             administrator: config.user.clone(),
             administrator_verifier: derive_verifier(&config.password, salt)?,
             cluster_key: config.token_key,
             replication,
+            maintenance,
         })
     }
 
@@ -84,6 +90,7 @@ impl RoleDirectory {
         {
             tracing::warn!(%error, "cannot merge the catalog of a peer");
         }
+        self.maintenance.wait_for_published_ddl().await;
         let catalog = self.replication.get_storage().get_catalog();
         let access = catalog.get_access_control();
         let role = access

@@ -95,7 +95,7 @@ impl PostgresServer {
         let endpoint = Arc::new(Endpoint {
             authenticator: Authenticator::new(
                 &config,
-                RoleDirectory::new(&config, replication.clone())?,
+                RoleDirectory::new(&config, replication.clone(), maintenance.clone())?,
             )?,
             max_connection_count: MAX_CONNECTION_COUNT.min(config.open_file_limit / 2),
             sessions: TaskTracker::new(),
@@ -136,10 +136,10 @@ impl PostgresServer {
         self.maintenance.register_metrics(registry);
     }
 
-    /// Returns a function that tells whether the server still accepts clients.
+    /// Returns a function that tells whether the server still accepts clients, and has the DDL of its peers.
     pub fn build_listening_check(&self) -> impl Fn() -> bool + Clone + use<> {
-        let drain = self.drain.clone();
-        move || !drain.is_cancelled()
+        let (drain, maintenance) = (self.drain.clone(), self.maintenance.clone());
+        move || !drain.is_cancelled() && maintenance.has_initial_ddl()
     }
 
     /// Closes the listener, and each connection once it is outside a transaction. Returns when no

@@ -19,7 +19,7 @@ pub struct ReplicationHealth {
     pub under_replicated_byte_count: u64,
     /// The published commits that the most incomplete of this node's replicas lacks.
     pub missing_commit_count: u64,
-    /// This node's acknowledged commits that some partition holds on fewer than two replicas.
+    /// This node's acknowledged commits that some partition holds on fewer than two replicas, or only in its region.
     pub unreplicated_commit_count: u64,
     /// The bytes that reconciliation has received since this node started.
     pub reconciled_byte_count: u64,

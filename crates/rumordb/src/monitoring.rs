@@ -127,7 +127,7 @@ impl Collector for NodeCollector {
             ),
             (
                 "unreplicated_commits",
-                "Commits of this node that are on fewer than two replicas",
+                "Commits of this node that are on fewer than two replicas, or only in its region",
                 health.unreplicated_commit_count,
             ),
             (

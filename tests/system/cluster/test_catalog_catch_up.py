@@ -1,6 +1,8 @@
 """A node that is catching up uses the current definitions and privileges."""
 
+import shutil
 import time
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -14,7 +16,14 @@ from support.backlogs import (
     start_nodes,
     wait_for_replication,
 )
-from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, run_admin_at_node, wait_until
+from support.cluster import (
+    ROLE_PASSWORD,
+    fetch_rows,
+    fetch_value,
+    get_node_paths,
+    run_admin_at_node,
+    wait_until,
+)
 from support.connections import get_sqlstate
 from support.large_writes import connect_client
 from support.node_states import wait_for_down_count
@@ -78,13 +87,40 @@ def check_insert_after_truncate(start_cluster, is_catching_up):
     check_inserts_follow_ddl(cluster, administrator, connect_client(cluster, 2, role="till"))
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog arrives behind the backlog of rows")
 def test_insert_after_a_truncate_applies_at_a_node_that_catches_up(start_cluster):
     check_insert_after_truncate(start_cluster, is_catching_up=True)
 
 
 def test_insert_after_a_truncate_applies_at_a_node_that_catches_up_control(start_cluster):
     check_insert_after_truncate(start_cluster, is_catching_up=False)
+
+
+@pytest.mark.parametrize("fault", ["partition", "lost_disk"])
+def test_insert_follows_a_truncate_as_soon_as_that_is_visible(start_cluster, spawn_node, fault):
+    cluster = start_cluster(memory_mib=256)
+    apply_setting(cluster, SLOW_LINK_SETTING)
+    cluster.run_statements(CREATE_SALES_TABLE, CREATE_BACKLOG_TABLE)
+    administrator = connect_client(cluster, 0)
+    cluster.partition_nodes(2) if fault == "partition" else cluster.kill_nodes(2)
+    wait_for_down_count(administrator, 1)
+    insert_backlog_rows(administrator)
+    if fault == "partition":
+        cluster.heal_partition()
+    else:
+        shutil.rmtree(cluster.nodes[2]["data_directory"])
+        spawn_node(*get_node_paths(cluster, 2))
+    wait_for_down_count(administrator, 0)
+    wait_until(lambda: can_connect(cluster, 2), description="n2 accepts connections")
+    till = connect_client(cluster, 2)
+    till.execute("INSERT INTO sales VALUES (-1)")
+    administrator.execute("TRUNCATE sales")
+    administrator.execute("CALL rumordb.wait_until_visible()")
+    check_inserts_follow_ddl(cluster, administrator, till)
+
+
+def can_connect(cluster, index):
+    with suppress(psycopg.OperationalError):
+        return cluster.connect(index)
 
 
 def check_revocation(start_cluster, is_catching_up):
@@ -100,7 +136,6 @@ def check_revocation(start_cluster, is_catching_up):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog arrives behind the backlog of rows")
 def test_revocation_applies_at_a_node_that_catches_up(start_cluster):
     check_revocation(start_cluster, is_catching_up=True)
 
@@ -156,7 +191,6 @@ def check_insert_after_own_truncate(start_cluster, is_suspended):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the token omits the TRUNCATE")
 def test_insert_follows_its_own_truncate_at_a_node_that_returns(start_cluster):
     check_insert_after_own_truncate(start_cluster, is_suspended=True)
 

@@ -15,6 +15,7 @@ from support.backlogs import (
     start_nodes,
 )
 from support.cluster import fetch_rows, fetch_value, run_admin_at_node, wait_until
+from support.connections import fetch_rows_or_sqlstate
 from support.large_writes import connect_client
 from support.node_states import wait_for_down_count
 
@@ -83,7 +84,6 @@ def start_growing_cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, reason="joining nodes do not count as a region")
 def test_write_survives_its_region_while_nodes_join(start_cluster):
     cluster = start_growing_cluster(start_cluster)
     cluster.partition_nodes(0, 3)
@@ -139,7 +139,6 @@ def check_writes_with_remote_mirror_survive(start_cluster, near_mirror_indexes):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the holder's setting releases the copy")
 def test_write_survives_its_region_beside_nodes_with_near_mirrors(start_cluster):
     check_writes_with_remote_mirror_survive(start_cluster, near_mirror_indexes=[1, 3])
 
@@ -183,10 +182,32 @@ def check_recovery_from_region_loss(start_cluster, mirror):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the recovery never ends")
 def test_cluster_recovers_from_a_region_loss_with_near_mirrors(start_cluster):
     check_recovery_from_region_loss(start_cluster, mirror="near")
 
 
 def test_cluster_recovers_from_a_region_loss_with_near_mirrors_control(start_cluster):
     check_recovery_from_region_loss(start_cluster, mirror="remote")
+
+
+@pytest.mark.parametrize("mirror", ["remote", "near"])
+def test_writes_without_a_remote_mirror_get_a_remote_copy_later(start_cluster, mirror):
+    """Region r1 is n1 and n3. While n3 is down and n1 is cut off, n0 writes. Region r0 is destroyed after the heal."""
+    cluster = start_cluster(node_count=4, region_count=2, memory_mib=256)
+    apply_setting(cluster, f'mirror = "{mirror}"')
+    cluster.run_statements(CREATE_SALES_TABLE)
+    writer = connect_client(cluster, 0)
+    cluster.kill_nodes(3)
+    cluster.partition_nodes(1)
+    wait_for_down_count(writer, 2)
+    writer.execute("INSERT INTO sales SELECT generate_series(1, 100)")
+    time.sleep(3)
+    query = "SELECT unreplicated_commits FROM system.replication WHERE node = 'n0'"
+    assert fetch_value(writer, query) > 0
+    cluster.heal_partition()
+    wait_until(lambda: fetch_value(writer, query) == 0, 60, "region r1 has a copy")
+
+    erase_disks(cluster, 0, 2)
+    start_nodes(cluster)
+    reader, query = connect_client(cluster, 1), "SELECT count(*) FROM sales"
+    wait_until(lambda: fetch_rows_or_sqlstate(reader, query) == [(100,)], 60, "all rows are read")

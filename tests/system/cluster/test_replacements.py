@@ -71,7 +71,6 @@ def check_removal_of_both_replicas(start_cluster, spawn_node, has_unreplicated_c
     check_dead_removal_is_refused(cluster, "n0", "n1")
 
 
-@pytest.mark.xfail(strict=True, reason="an incomplete replica counts as a copy")
 def test_dead_removal_is_refused_for_the_last_complete_replica(start_cluster, spawn_node):
     check_removal_of_both_replicas(start_cluster, spawn_node, has_unreplicated_commit=True)
 
@@ -102,7 +101,6 @@ def check_reads_after_a_machine_failure(start_cluster, adds_node):
     assert (sqlstate, visible_count) == (None, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a node that has never run counts as a silent mirror")
 def test_client_without_a_token_reads_after_a_replacement_is_added(start_cluster):
     check_reads_after_a_machine_failure(start_cluster, adds_node=True)
 
@@ -123,7 +121,6 @@ def check_staleness_after_an_addition(start_cluster, starts_node):
     assert fetch_value(dashboard, "SELECT count(*) FROM sales") == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a node that has never run counts as stale")
 def test_max_staleness_fails_no_query_after_an_addition(start_cluster):
     check_staleness_after_an_addition(start_cluster, starts_node=False)
 
@@ -156,7 +153,6 @@ def check_row_count(start_cluster, spawn_node, has_empty_disk):
         )
 
 
-@pytest.mark.xfail(strict=True, reason="an incomplete replica reports its row count")
 def test_row_count_is_exact_or_fails_beside_a_replaced_disk(start_cluster, spawn_node):
     check_row_count(start_cluster, spawn_node, has_empty_disk=True)
 

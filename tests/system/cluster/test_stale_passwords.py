@@ -52,7 +52,6 @@ def check_restarted_node_refuses_the_old_password(start_cluster, backlog_mib):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="role changes arrive behind the backlog of rows")
 def test_restarted_node_refuses_the_old_password(start_cluster):
     check_restarted_node_refuses_the_old_password(start_cluster, 300)
 

@@ -5,7 +5,6 @@ import time
 from pathlib import Path
 
 import psycopg
-import pytest
 from support.conflicts import count_conflicts_by_kind
 from support.connections import WAIT_UNTIL_VISIBLE, connect_with_token, count_visible_rows
 
@@ -43,7 +42,6 @@ def check_damaged_logs_are_combined(cluster, damage_offsets, stopped_indexes=())
             time.sleep(1)
 
 
-@pytest.mark.xfail(strict=True, reason="a log ends at its first damaged record")
 def test_replicas_with_damage_in_different_log_records_repair_each_other(start_cluster):
     check_damaged_logs_are_combined(start_cluster(), {0: 0.2, 1: 0.4, 2: 0.6})
 
@@ -90,7 +88,6 @@ def check_damaged_commit_logs_hide_no_rows(cluster, damaged_indexes):
     assert not answers, f"answers without a notice, as (row_count, conflicts): {answers}"
 
 
-@pytest.mark.xfail(strict=True, reason="replicated commits become void")
 def test_damaged_commit_logs_hide_no_replicated_rows(start_cluster):
     check_damaged_commit_logs_hide_no_rows(start_cluster(), [0, 1, 2])
 

@@ -48,7 +48,6 @@ def check_recycled_table_stays(cluster, clock_file, first_offset, second_offset)
     assert count_visible_rows(reader, name) == 100
 
 
-@pytest.mark.xfail(strict=True, reason="one node's clock decides the purge")
 def test_jumping_clock_of_one_node_keeps_the_recycle_bin(start_cluster, tmp_path):
     check_recycled_table_stays(start_cluster(), tmp_path / "clock_offset", "-2d", "+2d")
 

@@ -22,6 +22,7 @@ enum Command {
     /// From seed 4000000000 on, nodes are suspended and return, and every second run routes announcements.
     /// In the second half of each 1000000000 seeds, the nodes also confirm frontiers for purges.
     /// From seed 9000000000 on, a run instead ends with the destruction of a region.
+    /// From seed 10000000000 on, that region has joining, leaving or returning nodes, and some nodes have no remote mirror.
     Faults {
         #[arg(long, default_value_t = 0)]
         first_seed: u64,

@@ -10,7 +10,7 @@ use rumordb_filesystem::{FileSystem, MemoryFileSystem};
 use rumordb_network::membership::{LinkActivity, Membership};
 use rumordb_replication::protocol::{Lane, Protocol, RecoveredState, Time, Topology};
 use rumordb_replication::worker::{Job, Role, Workers};
-use rumordb_replication::{LayoutState, ReplicationOptions};
+use rumordb_replication::{LayoutState, MirrorPlacement, ReplicationOptions};
 use rumordb_storage::{Storage, StorageOptions};
 use rumordb_types::{Clock, Layout, NodeId, SqlResult};
 
@@ -43,6 +43,8 @@ pub struct Node {
     pub disk_delay: Duration,
     /// A machine with power and without a process refuses connections.
     pub has_power: bool,
+    /// Replaces the setting of [`Options`] from the next boot on.
+    pub mirror_placement: Option<MirrorPlacement>,
     pub clock_offset: Duration,
     /// With a period, both clocks run 200 ppm fast in its first half and as slow in the second, as under NTP.
     pub drift_period: Option<Duration>,
@@ -104,6 +106,7 @@ impl Node {
             is_damaged,
             disk_delay,
             has_power,
+            mirror_placement: None,
             clock_offset,
             drift_period: None,
             boot_count: 0,
@@ -132,7 +135,10 @@ impl Node {
         let clock = Arc::new(SimulatedClock(time.unix_microseconds.into()));
         let (storage, workers, recovered, topology) =
             self.open_disk(configured_state, options, seed, clock.clone())?;
-        let protocol = Protocol::new(recovered, topology, &options.replication, seed, time);
+        let mirror_placement =
+            self.mirror_placement.unwrap_or(options.replication.mirror_placement);
+        let replication = ReplicationOptions { mirror_placement, ..options.replication.clone() };
+        let protocol = Protocol::new(recovered, topology, &replication, seed, time);
         let layout = protocol.get_view().get_layout().clone();
         let has_membership = options.failure_detector == FailureDetector::Production;
         self.process = Some(Process {

@@ -247,7 +247,8 @@ mod tests {
             has_joined_new_cluster: false,
             client_addresses: BTreeMap::new(),
         };
-        let roles = RoleDirectory::new(&config, cluster.get_node(0).clone()).unwrap();
+        let maintenance = rumordb_maintenance::Maintenance::start(cluster.get_node(0).clone());
+        let roles = RoleDirectory::new(&config, cluster.get_node(0).clone(), maintenance).unwrap();
         let authenticator = Authenticator::new(&config, roles).unwrap();
         let dsn = format!("postgresql://rumordb:secret@{}", config.listen_address);
         // Every connection is on loopback. Only the address that the handshake is given varies.

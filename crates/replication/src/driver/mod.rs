@@ -453,6 +453,12 @@ impl Replication {
         _ = self.send_request(Request::SetTransactionBound(commits)).await;
     }
 
+    /// Declares that the catalog has the DDL of `commits`. From the first call on, the node reports other
+    /// commits as visible only once a replica holds them.
+    pub async fn set_fetched_ddl(&self, commits: VersionVector) {
+        _ = self.send_request(Request::SetFetchedDdl(commits)).await;
+    }
+
     /// Makes the existing files of the commit log disappear once their commits are released. It
     /// blocks while the log is being written.
     pub fn retire_log_files(&self) {

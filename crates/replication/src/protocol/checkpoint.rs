@@ -3,6 +3,9 @@
 //! Queries see a choice of frontiers only after it is durable in the local log, so no restart, not
 //! even of the whole cluster, moves a node's visible state backwards. While the log cannot be
 //! written, queries keep the last durable choice, and a notice says so.
+//!
+//! Damage at the end of a log looks like a torn write. If it took the frontier back at all nodes, commits that
+//! every replica holds would become void. So a separate file has a copy of a recent checkpoint.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +25,7 @@ use crate::worker::Job;
 
 const TRUNCATION_INTERVAL: Duration = Duration::from_millis(500);
 const STABLE_CUT_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const COPY_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A write of the frontier may take this long before queries carry a notice.
@@ -84,7 +88,11 @@ pub(super) struct Checkpointer {
     write_start: Option<(Duration, u64)>,
     /// The frontier version and `is_established` of the last write, or `None` if one is due anyway.
     written_state: Option<(u64, bool)>,
-    in_flight: Option<(Choice, BaseId)>,
+    in_flight: Option<(Choice, BaseId, Arc<Checkpoint>)>,
+    /// The last durable checkpoint, until it has been copied.
+    uncopied: Option<Arc<Checkpoint>>,
+    /// The earliest time of the next copy.
+    copy_time: Duration,
     next_write_time: Duration,
     /// Whether the log of each lane may have files to drop.
     has_garbage: [bool; 2],
@@ -120,6 +128,8 @@ impl Checkpointer {
             write_start: None,
             written_state: None,
             in_flight: None,
+            uncopied: None,
+            copy_time: Duration::ZERO,
             next_write_time: Duration::ZERO,
             report_time: Some(context.now),
             has_garbage: [true, has_bulk_log],
@@ -185,6 +195,12 @@ impl Checkpointer {
         if self.has_garbage.contains(&true) && context.is_due(self.next_truncation_time) {
             self.truncate_logs(context, current);
         }
+        if let Some(checkpoint) = self.uncopied.take_if(|_| context.is_due(self.copy_time)) {
+            self.copy_time = context.now + COPY_INTERVAL;
+            let copy =
+                Checkpoint { layers: self.bases.layers.clone(), ..Checkpoint::clone(&checkpoint) };
+            context.run_job(Lane::Live, Job::StoreCheckpoint(Arc::new(copy)));
+        }
         if self.report_time.take_if(|time| context.is_due(*time)).is_some() {
             let [stable, readable] = [&self.visible.stable, &self.visible.readable]
                 .map(|snapshot| snapshot.frontier.build_vector());
@@ -203,7 +219,6 @@ impl Checkpointer {
         }
         self.retained.choose_frontiers(context);
         let base = self.bases.layers.get_newest_id();
-        self.in_flight = Some((self.retained.get_choice(), base));
         let &mut (start_time, _) =
             self.write_start.get_or_insert((context.now, context.unix_microseconds));
         context.is_due(start_time + NOTICE_DELAY);
@@ -212,7 +227,9 @@ impl Checkpointer {
         if base == self.stored_base {
             checkpoint.layers = Layers::default();
         }
-        let entry = LogEntry::Checkpoint(Arc::new(checkpoint));
+        let checkpoint = Arc::new(checkpoint);
+        self.in_flight = Some((self.retained.get_choice(), base, checkpoint.clone()));
+        let entry = LogEntry::Checkpoint(checkpoint);
         context.run_job(Lane::Live, Job::WriteLog { ticket: LogTicket::Checkpoint, entry });
     }
 
@@ -247,7 +264,7 @@ impl Checkpointer {
 
     /// Makes the written frontiers visible, or schedules another attempt.
     pub fn handle_write(&mut self, context: &Context, is_durable: bool) {
-        let Some((choice, base)) = self.in_flight.take() else { return };
+        let Some((choice, base, checkpoint)) = self.in_flight.take() else { return };
         self.is_failing = !is_durable;
         if is_durable {
             // The entries that a removed node publishes reach no member, and confirm no copy.
@@ -262,6 +279,7 @@ impl Checkpointer {
             }
             self.once_readable.join(&choice.readable.frontier.build_vector());
             self.schedule_truncation(Lane::Live);
+            self.uncopied = Some(checkpoint);
             self.report_time.get_or_insert(context.now + STABLE_CUT_REPORT_INTERVAL);
             (self.visible, self.stored_base, self.write_start) = (choice, base, None);
         } else {

@@ -18,7 +18,6 @@ use super::Time;
 use super::context::Context;
 use super::node_set::NodeSet;
 use super::view::DETECTION_DELAY_MICROSECONDS;
-use crate::MemberRole;
 
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(2500);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -104,8 +103,9 @@ impl Completeness {
 
     /// Returns the nodes that have not reported to this boot.
     pub fn collect_unreported_nodes(&self, context: &Context) -> NodeSet {
-        let is_unreported =
-            |node: &NodeId| !self.reported_nodes.contains(*node) && !is_joining(context, *node);
+        let is_unreported = |node: &NodeId| {
+            !self.reported_nodes.contains(*node) && !context.topology.is_joining(*node)
+        };
         context.topology.list_nodes().filter(is_unreported).collect()
     }
 
@@ -122,9 +122,10 @@ impl Completeness {
         let now = Time { monotonic: context.now, unix_microseconds: context.unix_microseconds };
         let time = (lowest_time.saturating_sub(DETECTION_DELAY_MICROSECONDS), now);
         for node in context.topology.list_nodes() {
-            if self.reported_nodes.contains(node) && !late_nodes.contains(node) {
+            let is_joining = context.topology.is_joining(node);
+            if (self.reported_nodes.contains(node) || is_joining) && !late_nodes.contains(node) {
                 self.times.insert(node, time);
-            } else if is_new_cluster || is_joining(context, node) {
+            } else if is_new_cluster || is_joining {
                 self.times.entry(node).or_insert(time);
             } else if let Some(time) = estimate_time(node) {
                 let estimate = self.estimates.entry(node).or_insert(time);
@@ -144,11 +145,4 @@ impl Completeness {
         }));
         times
     }
-}
-
-/// Returns whether `node` has yet to take its first write.
-fn is_joining(context: &Context, node: NodeId) -> bool {
-    context.topology.query_layout.get_node(node).is_none()
-        && context.topology.state.get_role(node) == Some(MemberRole::Active)
-        && !context.topology.state.has_been_suspended(node)
 }

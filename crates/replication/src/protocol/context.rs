@@ -12,13 +12,14 @@ use rumordb_types::{HybridTimestamp, NodeId, OriginId, PartitionId, SqlResult};
 use super::clients::{ClientRoutes, MirrorReporter};
 use super::clocks::{Clocks, StoredClock};
 use super::followers::Followers;
+use super::node_set::NodeSet;
 use super::peers::Peers;
 use super::proxies::{Proxies, can_use_proxy};
 use super::push_routes::Grid;
 use super::rate_limiter::RateLimiter;
 use super::{Action, Lane, Message, RequestId, Response, SetId, Time, Topology};
 use crate::worker::Job;
-use crate::{MirrorPlacement, ReplicationOptions};
+use crate::{LayoutPhase, MirrorPlacement, ReplicationOptions};
 
 /// The id of the requests that the state machine makes itself, which get no response.
 pub(super) const INTERNAL_REQUEST: RequestId = RequestId::MAX;
@@ -100,6 +101,18 @@ impl Context {
         let neighbors = self.topology.list_neighbors(node).into_iter();
         let live_neighbors = neighbors.filter(|&neighbor| !self.peers.is_down(neighbor));
         live_neighbors.take(Lane::Live.get_mirror_count()).collect()
+    }
+
+    /// Returns the joining nodes that cannot have taken a write, even if they are unreachable. They take
+    /// none before this node has confirmed the phase synchronizing, unless a majority has suspended it.
+    pub fn collect_nodes_without_writes(&self) -> NodeSet {
+        let topology = &self.topology;
+        let nodes = topology.list_nodes();
+        let nodes: NodeSet = nodes.filter(|&node| topology.is_joining(node)).collect();
+        let is_known = !nodes.is_empty()
+            && topology.state.phase < LayoutPhase::Synchronizing
+            && topology.state.has_majority(|node| !self.peers.is_down(node));
+        if is_known { nodes } else { NodeSet::default() }
     }
 
     /// Returns whether `deadline` has passed. If not, the state machine wakes at `deadline`.

@@ -64,6 +64,10 @@ impl Protocol {
                 self.confirmations.transaction_bound = Some(commits);
                 context.send_response(id, Ok(Response::Finished));
             }
+            Request::SetFetchedDdl(commits) => {
+                self.visibility.fetched_ddl = Some(commits);
+                context.send_response(id, Ok(Response::Finished));
+            }
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, None);
             }
@@ -188,6 +192,7 @@ impl Protocol {
             }
             Message::InventoryReply { id, origin, inventory, gossip } => {
                 self.gossiper.merge_state(&mut self.context, sender, &gossip);
+                self.layout_change.record_inventory(sender, id, &inventory);
                 self.sealer.handle_reply(sender, id, origin, inventory);
                 return None;
             }
@@ -252,6 +257,8 @@ impl Protocol {
             Message::RemoteMirrorReply { end, confirmed_sequence } => {
                 let writer = &mut self.writers[Lane::of_origin(end.origin) as usize];
                 writer.get_remote_mirror().handle_reply(end, confirmed_sequence);
+                let confirmed_end = CommitId { sequence: confirmed_sequence, ..end };
+                self.checkpointer.release.add_remote_commits(confirmed_end);
             }
             Message::MirrorReply(end) => {
                 let writer = &mut self.writers[Lane::of_origin(end.origin) as usize];
@@ -631,7 +638,10 @@ impl Protocol {
                 Message::BatchReply(batches),
             ),
             JobResult::BatchesRead { requester: None, range, batches } => {
-                self.log_exporter.send_batches(context, range, batches)
+                match context.peers.states.removed.contains(context.node) {
+                    true => self.log_exporter.send_batches(context, range, batches),
+                    false => self.remote_backfill.send_batches(context, range, batches),
+                }
             }
             JobResult::DeltasRead { requester, request, payload } => {
                 let PullRequest { id, partition, bytes_per_second, .. } = request;

@@ -98,6 +98,7 @@ pub enum Request {
     TrustEmptyDisk,
     ConfirmFrontier(ConfirmationRequest),
     SetTransactionBound(VersionVector),
+    SetFetchedDdl(VersionVector),
     WaitUntilVisible {
         vector: VersionVector,
         timeout: Duration,

@@ -17,6 +17,7 @@
 //!    Meanwhile `forward_buffer` and `forward_windows` keep later commits from being sent twice, and
 //!    `progress` tells all nodes how far those replicas are.
 //! 5. `release` lets the log drop it. If the log is lost before that, `sealing` ends its origin.
+//!    `remote_backfill` copies it to another region if no replica there can take it.
 //! 6. `scrub` replaces a replica whose files are damaged.
 //! 7. `retirement` and `bases` remove its origin from messages, once that is closed.
 //!
@@ -69,6 +70,7 @@ mod recovery;
 mod rejoin_tracker;
 mod relay;
 mod release;
+mod remote_backfill;
 mod remote_mirror;
 mod replica_import;
 mod replicas;
@@ -123,6 +125,7 @@ pub use self::recovery::RecoveredState;
 use self::recovery::{Progress, Recovery};
 use self::rejoin_tracker::RejoinTracker;
 use self::relay::Relay;
+use self::remote_backfill::RemoteBackfill;
 use self::replica_import::ReplicaExporter;
 use self::replicas::Replicas;
 use self::retirement::Retirement;
@@ -163,6 +166,7 @@ pub struct Protocol {
     progress_reporter: ProgressReporter,
     recovery: Recovery,
     disk_check: DiskCheck,
+    remote_backfill: RemoteBackfill,
     log_exporter: LogExporter,
     log_offers: LogOffers,
     replica_exporter: ReplicaExporter,
@@ -249,6 +253,7 @@ impl Protocol {
             progress_reporter: ProgressReporter::default(),
             recovery,
             disk_check: DiskCheck::new(&context, last_timestamp, &recovered.checkpoint),
+            remote_backfill: RemoteBackfill::default(),
             log_exporter: LogExporter::default(),
             log_offers: LogOffers::default(),
             replica_exporter: ReplicaExporter::default(),
@@ -443,6 +448,7 @@ impl Protocol {
         self.advance_recovery();
         self.disk_check.advance_check(&mut self.context);
         self.advance_mirror_refill();
+        self.advance_remote_backfill();
         self.advance_layout();
         self.log_exporter.advance_export(&mut self.context, &self.holders);
         self.advance_replica_export();
@@ -541,9 +547,10 @@ impl Protocol {
             .chain(self.recovery.get_forgotten_commits().iter());
         self.sealer.advance_searches(context, seals, known_commits, gossiper.get_frontier());
         // Like an unreachable node, one that cannot write adds a notice and delays nobody.
-        let is_exempt = checkpointer.is_disk_unusable(context) || !self.view.is_in_query_layout();
+        let is_exempt = checkpointer.is_disk_unusable(context)
+            || !(self.view.is_in_query_layout() || context.topology.is_resuming(context.node));
         let readable = (!is_exempt).then_some(&*checkpointer.visible.readable.frontier);
-        self.visibility.answer_requests(context, readable, self.replicas.get_common_vector());
+        self.visibility.answer_requests(context, (&self.view, readable), &self.replicas);
         self.visibility.advance_waiters(context, gossiper.get_state());
         let current = CurrentState {
             frontier: gossiper.get_frontier(),

@@ -80,6 +80,19 @@ impl RecoveredState {
         self.mirrored_clients.stored_writers = writers;
     }
 
+    /// Uses `copy` if the log has lost that checkpoint and all later ones.
+    pub(crate) fn recover_checkpoint_copy(&mut self, copy: Checkpoint) {
+        let own = self.checkpoint.frontiers.last().cloned().unwrap_or_default();
+        if copy.frontiers.last().is_some_and(|frontier| !own.includes_frontier(frontier)) {
+            tracing::error!(
+                "the commit log has lost its last checkpoints; using the checkpoint file"
+            );
+            self.layers.merge(&copy.layers);
+            let is_established = copy.is_established && self.checkpoint.is_established;
+            self.checkpoint = Arc::new(Checkpoint { is_established, ..copy });
+        }
+    }
+
     /// Returns whether a log holds `commit`, and the node would still push it.
     pub fn is_in_log(&self, CommitId { origin, sequence }: CommitId) -> bool {
         let is_held = |held: &HeldRanges| held.find_contiguous_end(sequence - 1) >= sequence;

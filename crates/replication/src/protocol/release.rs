@@ -7,18 +7,18 @@
 //! So does that of an own commit that is not readable: after a restart, `partial_frontiers` needs its batch.
 //!
 //! The two replicas must be in different regions, if the set has several. That differs only in a cluster
-//! of two regions, whose logs hold the only copy in one region while its replica is down (`remote_mirror`).
+//! of two regions, whose logs hold the only copy in one region while its replica is down (`remote_mirror`,
+//! `remote_backfill`). The rule ignores the setting `mirror`: a log holds the commits of nodes with either value.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rumordb_types::{NodeId, OriginId, VersionVector};
+use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
 
 use super::context::Context;
 use super::frontier::Frontier;
 use super::node_set::NodeSet;
 use super::topology::ReplicaSet;
-use crate::MirrorPlacement;
 
 pub(super) const DURABLE_REPLICA_COUNT: usize = 2;
 
@@ -31,21 +31,26 @@ pub(super) struct Release {
     delayed: [VersionVector; 2],
     /// The commits that have two replicas in every set, but in some set only within one region.
     regional: VersionVector,
+    /// This node's commits of which a log or the replicas of other regions hold all rows.
+    remote_commits: VersionVector,
     interval_end: Duration,
 }
 
 #[derive(Clone, Copy)]
 enum Decision {
     Keep,
-    KeepForRegion,
+    /// With `has_remote_replicas`, each set that spans regions has a copy outside that of this node.
+    KeepForRegion {
+        has_remote_replicas: bool,
+    },
     Delay,
     Release,
 }
 
 impl Release {
     pub fn new(released: VersionVector) -> Self {
-        let (delayed, regional) = Default::default();
-        Self { released, delayed, regional, interval_end: Duration::ZERO }
+        let (delayed, regional, remote_commits) = Default::default();
+        Self { released, delayed, regional, remote_commits, interval_end: Duration::ZERO }
     }
 
     pub fn get_vector(&self) -> &VersionVector {
@@ -70,9 +75,23 @@ impl Release {
         replicated
     }
 
+    /// Records that the commits of an own origin up to `end` have copies in another region.
+    pub fn add_remote_commits(&mut self, end: CommitId) {
+        self.remote_commits.advance_origin(end.origin, end.sequence);
+    }
+
+    /// Returns the sequence up to which the own `origin` is known to survive the loss of this region.
+    pub fn get_remote_sequence(&self, origin: OriginId) -> u64 {
+        self.get_releasable_sequence(origin).max(self.remote_commits.get_sequence(origin))
+    }
+
+    /// Counts the own `commits` that lack a second replica, or a copy in another region.
     pub fn count_unreplicated_commits(&self, commits: &VersionVector) -> u64 {
-        let count_origin =
-            |(origin, end): (_, u64)| end.saturating_sub(self.get_replicated_sequence(origin));
+        let count_origin = |(origin, end): (_, u64)| {
+            let sequence =
+                self.get_replicated_sequence(origin).min(self.get_remote_sequence(origin));
+            end.saturating_sub(sequence)
+        };
         commits.iter().map(count_origin).sum()
     }
 
@@ -83,9 +102,14 @@ impl Release {
             let decision = decisions
                 .entry(&entry.lagging)
                 .or_insert_with(|| decide_release(context, &entry.lagging));
-            match decision {
+            match *decision {
                 Decision::Keep => {}
-                Decision::KeepForRegion => self.regional.advance_origin(origin, entry.sequence),
+                Decision::KeepForRegion { has_remote_replicas } => {
+                    self.regional.advance_origin(origin, entry.sequence);
+                    if has_remote_replicas && origin.get_node() == context.node {
+                        self.remote_commits.advance_origin(origin, entry.sequence);
+                    }
+                }
                 Decision::Delay => self.delayed[0].advance_origin(origin, entry.sequence),
                 Decision::Release
                     if origin.get_node() == context.node
@@ -133,14 +157,22 @@ fn decide_release(context: &Context, lagging: &NodeSet) -> Decision {
     };
     if !is_replicated {
         Decision::Keep
-    } else if context.mirror_placement == MirrorPlacement::Remote
-        && context.topology.list_sets().any(is_regional)
-    {
-        Decision::KeepForRegion
+    } else if context.topology.list_sets().any(is_regional) {
+        Decision::KeepForRegion { has_remote_replicas: !has_set_in_own_region(context, has_copy) }
     } else if context.topology.list_nodes().any(|node| lagging.contains(node) && states.is_up(node))
     {
         Decision::Delay
     } else {
         Decision::Release
     }
+}
+
+/// Returns whether a set that spans regions has replicas with `has_copy` only in the region of this node.
+pub(super) fn has_set_in_own_region(context: &Context, has_copy: impl Fn(&NodeId) -> bool) -> bool {
+    let is_remote = |node: &NodeId| context.topology.get_distance(context.node, *node) == 2;
+    context.topology.list_sets().any(|(_, ReplicaSet { nodes, .. })| {
+        nodes.iter().any(is_remote)
+            && nodes.iter().any(&has_copy)
+            && !nodes.iter().any(|node| has_copy(node) && is_remote(node))
+    })
 }

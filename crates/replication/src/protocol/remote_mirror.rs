@@ -248,8 +248,10 @@ impl RemoteMirror {
             self.suspend_copies(context);
         }
         match self.phase {
+            // The near mirror that has confirmed the backlog has left the cluster.
             Phase::Outage | Phase::Suspended { .. } if !is_required(context) => {
-                *self = Self::new(self.lane)
+                *self = Self::new(self.lane);
+                return true;
             }
             Phase::Suspended { earliest_end_time, probe_time } if context.is_due(probe_time) => {
                 send_to_sample(context, &Message::Probe, None);
@@ -346,21 +348,24 @@ fn compute_timeout(lane: Lane, queued_weight: u64) -> Duration {
     2 * lane.get_mirror_timeout(queued_weight)
 }
 
-/// Returns whether there is another region, and `mirrors` prefers a node of this one.
+/// Returns whether there is another region, and `mirrors` may use a node of this one. That node counts in
+/// every role, because a joining or leaving one is a mirror when no other answers.
 fn is_required(context: &Context) -> bool {
-    let is_remote = |&node: &NodeId| context.topology.get_distance(context.node, node) == 2;
-    let neighbors = &context.peers.neighbors;
-    context.mirror_placement == MirrorPlacement::Remote
-        && !neighbors.first().is_some_and(is_remote)
-        && neighbors.iter().rev().any(is_remote)
+    needs_remote_copies(context) && has_neighbor(context, 1)
 }
 
 /// Returns whether this is the only node of its region, whose mirror is the remote one, and it reaches no node.
 pub(super) fn is_only_mirror_unreachable(context: &Context) -> bool {
-    let is_remote = |&node: &NodeId| context.topology.get_distance(context.node, node) == 2;
-    context.mirror_placement == MirrorPlacement::Remote
-        && context.peers.neighbors.first().is_some_and(is_remote)
-        && context.peers.is_alone()
+    context.peers.is_alone() && needs_remote_copies(context) && !has_neighbor(context, 1)
+}
+
+fn needs_remote_copies(context: &Context) -> bool {
+    context.mirror_placement == MirrorPlacement::Remote && has_neighbor(context, 2)
+}
+
+fn has_neighbor(context: &Context, distance: u8) -> bool {
+    let mut neighbors = context.peers.neighbors.iter();
+    neighbors.any(|&node| context.topology.get_distance(context.node, node) == distance)
 }
 
 /// Returns the live nodes that serve in each other region, starting with the region after this node's.
@@ -377,7 +382,7 @@ fn list_remote_regions(context: &Context) -> Vec<Vec<NodeId>> {
 }
 
 /// Returns the node of the next region that has the rank of this node in its own, unless that is suspected.
-fn choose_preferred_node(context: &Context) -> Option<NodeId> {
+pub(super) fn choose_preferred_node(context: &Context) -> Option<NodeId> {
     let is_near = |&node: &NodeId| context.topology.get_distance(context.node, node) == 1;
     let rank =
         context.topology.list_nodes().filter(|node| *node < context.node && is_near(node)).count();

@@ -224,6 +224,13 @@ impl Topology {
             && self.state.has_been_suspended(node)
     }
 
+    /// Returns whether `node` has yet to take its first write, as far as this state shows.
+    pub(crate) fn is_joining(&self, node: NodeId) -> bool {
+        self.query_layout.get_node(node).is_none()
+            && self.state.get_role(node) == Some(MemberRole::Active)
+            && !self.state.has_been_suspended(node)
+    }
+
     /// Fails unless `node` takes writes: it stores a partition that queries read, or is resuming.
     pub(crate) fn check_serving(&self, node: NodeId) -> SqlResult<()> {
         if self.query_layout.get_node(node).is_some() || self.is_resuming(node) {
@@ -263,7 +270,7 @@ impl Topology {
     }
 
     /// Returns the other nodes: those of the same region first, then in ring order after `node`.
-    /// Joining and leaving nodes come last, so that they are no mirrors.
+    /// Joining and leaving nodes come last, so that they are mirrors only if no other node answers.
     pub(crate) fn list_neighbors(&self, node: NodeId) -> Vec<NodeId> {
         let mut others: Vec<_> = self.list_nodes().filter(|&other| other != node).collect();
         let is_outside = |other| self.query_layout.get_node(other).is_none();

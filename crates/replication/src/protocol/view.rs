@@ -58,6 +58,8 @@ pub struct View {
     /// The members that have confirmed the layout state.
     confirmed: NodeSet,
     states: NodeStates,
+    /// The nodes that are down or silent, and may have taken writes.
+    unreachable_writers: NodeSet,
     stable: (Cut, Snapshot),
     readable: (Cut, Snapshot),
     pub(super) newest: Snapshot,
@@ -79,8 +81,8 @@ pub struct View {
     pub(super) has_peer_commits: bool,
     seals: Seals,
     bases: Arc<Bases>,
-    /// This node's commits that some partition holds on fewer than two replicas.
-    pub(crate) unreplicated_commit_count: u64,
+    /// This node's commits that some partition holds on fewer than two replicas, or only in this region.
+    pub unreplicated_commit_count: u64,
     /// Whether this node acknowledges commits without their copy in another region, after a timeout.
     pub lacks_remote_mirror: bool,
     pub(super) unverified_disk: Option<UnverifiedDisk>,
@@ -111,6 +113,11 @@ impl View {
         let regressed_snapshot =
             checkpointer.retained.find_covering_snapshot(&vector).filter(|_| !vector.is_empty());
         let earlier = choice.find_earlier_frontier(context);
+        let mut unreachable_writers = context.peers.states.down.clone();
+        unreachable_writers.unite(&context.peers.states.silent);
+        if !unreachable_writers.is_empty() {
+            unreachable_writers.subtract(&context.collect_nodes_without_writes());
+        }
         Self {
             has_unavailable_commits: earlier.is_some()
                 || regressed_snapshot.is_some_and(|held| !is_held_without(context, &held.lagging)),
@@ -133,6 +140,7 @@ impl View {
             build_time: context.unix_microseconds,
             clock: context.build_clock_snapshot(),
             states: context.peers.states.clone(),
+            unreachable_writers,
             stable: add_cut(&choice.stable),
             readable: add_cut(&choice.readable),
             newest: choice.newest.clone(),
@@ -162,7 +170,8 @@ impl View {
         self.is_ready() && self.has_peer_commits
     }
 
-    pub(super) fn is_recovered(&self) -> bool {
+    /// Returns whether the node has compared its disk with its peers, and has fetched what that had lost.
+    pub fn is_recovered(&self) -> bool {
         self.is_recovered
     }
 
@@ -490,6 +499,16 @@ impl View {
         self.states.is_up(node) && self.newest.lagging.contains(node)
     }
 
+    /// Returns whether `node` is up, and holds the stable frontier.
+    pub fn holds_stable_cut(&self, node: NodeId) -> bool {
+        self.states.is_up(node) && !self.stable.1.lagging.contains(node)
+    }
+
+    /// Returns whether the replicas of this node have lagged for seconds, or since an outage.
+    pub fn has_backlog(&self) -> bool {
+        self.states.backlogged.contains(self.node)
+    }
+
     /// Returns whether `node` is up, and lags behind no published commit.
     pub(crate) fn is_in_sync(&self, node: NodeId) -> bool {
         self.states.is_up(node) && !self.newest.lagging.contains(node)
@@ -510,12 +529,10 @@ impl View {
         if !self.is_recovered || self.freeze_time.is_some() {
             return self.topology.list_nodes().collect();
         }
-        let mut nodes = self.list_late_nodes(unix_microseconds);
-        nodes.unite(&self.states.down);
-        nodes
+        self.list_late_nodes(unix_microseconds)
     }
 
-    /// Returns the nodes that are stalled, silent or returning, or whose commits the readable cut omits.
+    /// Returns the nodes that are stalled, unreachable or returning, or whose commits the readable cut omits.
     fn list_late_nodes(&self, unix_microseconds: u64) -> NodeSet {
         let (cut, snapshot) = &self.readable;
         let is_overdue = |time: u64| unix_microseconds.abs_diff(time) > NOTICE_DELAY_MICROSECONDS;
@@ -525,7 +542,7 @@ impl View {
             stalled_nodes.filter(|&node| !self.states.removed.contains(node)).collect();
         self.topology.recently_removed_nodes.iter().for_each(|&node| late_nodes.insert(node));
         late_nodes.unite(&self.states.returning);
-        late_nodes.unite(&self.states.silent);
+        late_nodes.unite(&self.unreachable_writers);
         late_nodes.unite(&self.regressed_nodes);
         // After a pause, a query may run before the state machine does.
         if unix_microseconds.saturating_sub(self.build_time) > PAUSE_THRESHOLD.as_micros() as u64 {
@@ -546,13 +563,12 @@ impl View {
     /// Returns one notice for each region with unreachable nodes, or with omitted commits.
     fn build_notices(&self, unix_microseconds: u64) -> Vec<String> {
         let late_nodes = self.list_late_nodes(unix_microseconds);
-        if self.states.down.is_empty() && late_nodes.is_empty() {
+        if late_nodes.is_empty() {
             return Vec::new();
         }
         let mut regions = BTreeMap::<_, Vec<&NodeDescriptor>>::new();
         for node in self.topology.state.members.values().map(|member| &member.descriptor) {
-            if self.states.down.contains(node.id)
-                || self.states.silent.contains(node.id)
+            if self.unreachable_writers.contains(node.id)
                 || self.topology.recently_removed_nodes.contains(&node.id)
             {
                 regions.entry((&node.region, "unreachable")).or_default().push(node);

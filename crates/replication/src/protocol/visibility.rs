@@ -2,7 +2,8 @@
 //!
 //! Once the local frontier covers the vector, the node sends that frontier to all others. Each
 //! replies when its own queries include the vector and its replicas hold it, so that its catalog
-//! does too. A node whose replicas are far behind replies without them after a short time.
+//! does too. A node whose replicas are far behind replies after a short time, once it has fetched the DDL
+//! of the vector. A node that takes writes and answers no query needs only that DDL.
 //!
 //! Repeated requests omit the frontier, and have a limited rate. Encoding it for hundreds of lagging nodes
 //! twice a second would leave a slow node no time to apply the commits that they wait for.
@@ -15,7 +16,8 @@ use rumordb_types::{NodeId, SqlError, SqlState, VersionVector};
 use super::context::Context;
 use super::frontier::Frontier;
 use super::message::Gossip;
-use super::{Message, RequestId, Response};
+use super::replicas::Replicas;
+use super::{Message, RequestId, Response, View};
 
 const MIN_RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// It is shorter than [`REQUEST_EXPIRY`].
@@ -32,6 +34,8 @@ pub(super) struct Visibility {
     waiters: BTreeMap<u64, Waiter>,
     /// The requests that this node has yet to answer, by sender and id.
     requests: BTreeMap<(NodeId, u64), PeerRequest>,
+    /// The commits whose DDL the node has fetched ahead of its replicas, if it does that.
+    pub fetched_ddl: Option<VersionVector>,
 }
 
 struct Waiter {
@@ -84,19 +88,31 @@ impl Visibility {
         self.waiters.entry(id).and_modify(|waiter| _ = waiter.unanswered_nodes.remove(&node));
     }
 
-    /// Answers the requests that `readable` and the replicas' vector `held` satisfy, or all of
-    /// them without `readable`.
+    /// Answers the requests that `view`, its `readable` frontier and `replicas` satisfy, or all of them
+    /// without `readable`.
     pub fn answer_requests(
         &mut self,
         context: &mut Context,
-        readable: Option<&Frontier>,
-        held: &VersionVector,
+        (view, readable): (&View, Option<&Frontier>),
+        replicas: &Replicas,
     ) {
+        let has_ddl = |vector: &VersionVector| {
+            self.fetched_ddl.as_ref().is_none_or(|fetched| {
+                let mut known = fetched.clone();
+                replicas.list_vectors().for_each(|(_, held)| known.join(held));
+                known.covers(&view.get_seals().select_valid_commits(vector))
+            })
+        };
         self.requests.retain(|&(sender, id), peer_request| {
+            let PeerRequest { vector, replica_deadline, .. } = peer_request;
+            let is_recovering = context.peers.states.recovering.contains(context.node);
             let is_visible = readable.is_none_or(|readable| {
-                readable.covers(&peer_request.vector)
-                    && (held.covers(&peer_request.vector)
-                        || context.is_due(peer_request.replica_deadline))
+                if !view.is_in_query_layout() || (is_recovering && sender != context.node) {
+                    return has_ddl(vector);
+                }
+                readable.covers(vector)
+                    && (replicas.get_common_vector().covers(vector)
+                        || (context.is_due(*replica_deadline) && has_ddl(vector)))
             });
             if is_visible {
                 context.send_control_message(sender, Message::VisibilityReply { id });
@@ -113,7 +129,7 @@ impl Visibility {
 impl Waiter {
     /// Asks the remaining nodes, or sends the response and returns true.
     fn advance_wait(&mut self, context: &mut Context, id: u64, gossip: &Gossip) -> bool {
-        let is_awaited = |node: &NodeId| *node == context.node || context.peers.states.is_up(*node);
+        let is_awaited = |node: &NodeId| *node == context.node || !context.peers.is_down(*node);
         let nodes: Vec<_> = self.unanswered_nodes.iter().copied().filter(is_awaited).collect();
         if nodes.is_empty() {
             context.send_response(self.request, Ok(Response::Finished));

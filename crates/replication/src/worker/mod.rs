@@ -35,6 +35,7 @@ pub use self::delta_builder::{BuiltDeltas, DeltaRequest, DeltaResults, Destinati
 pub(crate) use self::push_prefixes::PrefixLink;
 
 const CLOCK_FILE_NAME: &str = "clock";
+const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 const WRITERS_FILE_NAME: &str = "writers";
 /// With less free space than this multiple of the reserve, a node gives up the second copies of batches.
 const LOW_SPACE_RESERVE_COUNT: u64 = 4;
@@ -52,7 +53,7 @@ pub enum Job {
     /// Builds the deltas of `requests` from the log. Each ends early at commits of `weight_limit`.
     BuildDeltas { requests: Vec<DeltaRequest>, weight_limit: u64 },
     /// Reads the first batches of `range` from the log, up to `weight_limit`. They are for
-    /// `requester`, or else for the importer of this removed node.
+    /// `requester`, or else for the importer of this removed node or for a copy in another region.
     ReadBatches { requester: Option<NodeId>, range: LogRange, weight_limit: u64 },
     /// Reads what a peer's `request` asks for from the local replica.
     ReadDeltas { requester: NodeId, request: PullRequest },
@@ -68,6 +69,8 @@ pub enum Job {
     MeasureDisk,
     /// Stores the cluster clock.
     StoreClock(StoredClock),
+    /// Stores a second copy of a checkpoint that is durable in the log.
+    StoreCheckpoint(Arc<Checkpoint>),
     /// Verifies a local replica as the `request` of `requester` says.
     ScrubReplica { requester: NodeId, request: ScrubRequest },
     /// Replaces a damaged replica by an empty one.
@@ -138,6 +141,7 @@ impl Job {
             Self::StoreLayout { .. }
             | Self::StoreWriters(_)
             | Self::StoreClock(_)
+            | Self::StoreCheckpoint(_)
             | Self::MeasureDisk => Role::Layout,
         }
     }
@@ -173,6 +177,10 @@ impl Workers {
             CommitLog::open(file_system.clone(), directory, log_file_size, seed, recover_entry)
         };
         let (live_log, bulk_log) = (open_log(Lane::Live, "live")?, open_log(Lane::Bulk, "bulk")?);
+        let copy = read_value(&*file_system, CHECKPOINT_FILE_NAME);
+        if let Some(copy) = report_failure("reading the checkpoint file", copy).flatten() {
+            state.recover_checkpoint_copy(copy);
+        }
         state.replicas = storage.list_replicas();
         let writers = report_failure(
             "reading the writers file",
@@ -201,7 +209,7 @@ impl Workers {
     pub fn run_jobs(&self, lane: Lane, jobs: Vec<Job>, mut emit_event: impl FnMut(Event)) {
         let mut emit_result = |result| emit_event(Event::JobFinished(lane, result));
         let (mut writes, mut applications, mut truncation) = (Vec::new(), Vec::new(), None);
-        let mut copies = Vec::new();
+        let (mut copies, mut checkpoint_copy) = (Vec::new(), None);
         for job in jobs {
             match job {
                 Job::CopyBatch(batch) => copies.push(LogEntry::Batch(batch)),
@@ -271,6 +279,7 @@ impl Workers {
                     report_failure("writing the clock file", result);
                     emit_result(JobResult::ClockStored);
                 }
+                Job::StoreCheckpoint(checkpoint) => checkpoint_copy = Some(checkpoint),
                 Job::MeasureDisk => emit_result(JobResult::DiskMeasured {
                     spare_replica_count: self.count_spare_replicas(),
                 }),
@@ -279,6 +288,10 @@ impl Workers {
                 }
                 Job::ApplySeals(seals) => self.apply_seals(seals, &mut emit_result),
             }
+        }
+        if let Some(checkpoint) = checkpoint_copy {
+            let result = write_value(&*self.file_system, CHECKPOINT_FILE_NAME, &checkpoint);
+            report_failure("writing the checkpoint file", result);
         }
         // A truncation writes a checkpoint, which must keep its position among the others.
         if let Some((checkpoint, earlier_write_count)) = truncation {

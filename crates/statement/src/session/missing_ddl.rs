@@ -89,6 +89,7 @@ impl Session {
                     () = replication.wait_until_ready() => {}
                 }
             }
+            self.node.maintenance.wait_for_published_ddl().await;
             let chooses_cut = reads_rows && self.transaction.cut.is_none();
             if chooses_cut {
                 self.fetch_client_token().await;

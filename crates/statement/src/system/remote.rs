@@ -299,6 +299,9 @@ async fn answer_request(node: Arc<Node>, request: Request) -> SqlResult<Bytes> {
         Request::CancelAbandonedQueries => {
             Ok(encode_message(&SqlResult::Ok(node.running_queries.cancel_abandoned_queries())))
         }
+        Request::MeasureTables if !replication.get_view().is_recovered() => {
+            Ok(encode_message(&SqlResult::Ok(ReplicaSizes::new())))
+        }
         Request::MeasureTables => {
             let measure_replicas = |storage: &Storage| -> SqlResult<ReplicaSizes> {
                 let partitions =

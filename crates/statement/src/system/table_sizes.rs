@@ -22,16 +22,20 @@ struct ReportedSize {
 }
 
 impl TableSizes {
-    /// Asks all nodes. Fails with SQLSTATE 58R01 if no replica of some partition answers.
+    /// Asks all nodes. Fails with SQLSTATE 58R01 if no replica of some partition answers that holds the stable
+    /// frontier.
     pub(crate) async fn fetch_sizes(replication: &Replication) -> SqlResult<Self> {
         // Like that of a query, this reference to the layout keeps its replicas.
         let layout = replication.choose_stable_cut(&Default::default()).layout;
         let replicas = fetch_replica_sizes(replication).await;
+        let view = replication.get_view();
         let mut tables = HashMap::<_, ReportedSize>::new();
         for partition in &layout.partitions {
-            let reports =
-                partition.replicas.iter().filter_map(|node| replicas.get(node)?.get(&partition.id));
-            if reports.clone().next().is_none() {
+            let find_report = |node| replicas.get(node)?.get(&partition.id);
+            let reports = partition.replicas.iter().filter_map(find_report);
+            let mut current_nodes =
+                partition.replicas.iter().filter(|&&node| view.holds_stable_cut(node));
+            if current_nodes.find_map(find_report).is_none() {
                 let cause = &build_unreachable_error();
                 return Err(build_unavailable_error(&layout, "system.tables", partition.id, cause));
             }

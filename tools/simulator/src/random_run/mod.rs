@@ -18,6 +18,7 @@ mod erasure;
 mod expiry;
 mod faults;
 mod layout_changes;
+mod member_roles;
 mod region_loss;
 mod sessions;
 mod suspensions;
@@ -39,6 +40,8 @@ use self::erasure::CustomerWrite;
 use self::expiry::ExpiringTable;
 pub use self::faults::FIRST_SLOW_LINK_SEED;
 pub use self::layout_changes::{FIRST_LAYOUT_CHANGE_SEED, FIRST_RETURNING_NODE_SEED};
+pub use self::member_roles::FIRST_MEMBER_ROLE_SEED;
+use self::member_roles::MEMBER_ROLE_SIZES;
 pub use self::region_loss::FIRST_REGION_LOSS_SEED;
 use self::region_loss::REGION_LOSS_SIZES;
 use self::sessions::Session;
@@ -130,7 +133,10 @@ pub fn run_seeds(seeds: Range<u64>) -> (Vec<u64>, Coverage) {
 pub fn run_seed(seed: u64) -> (Traffic, Coverage) {
     let mut run = Run::start(seed);
     if run.has_region_loss {
-        run.run_region_loss();
+        match seed >= FIRST_MEMBER_ROLE_SEED {
+            true => run.run_member_roles(),
+            false => run.run_region_loss(),
+        }
         return (run.cluster.traffic, run.coverage);
     }
     if has_retention(seed) {
@@ -226,6 +232,9 @@ impl Run {
     fn start(seed: u64) -> Self {
         let has_region_loss = seed >= FIRST_REGION_LOSS_SEED;
         let (node_count, region_count) = match seed % 32 {
+            _ if seed >= FIRST_MEMBER_ROLE_SEED => {
+                MEMBER_ROLE_SIZES[seed as usize % MEMBER_ROLE_SIZES.len()]
+            }
             _ if has_region_loss => REGION_LOSS_SIZES[seed as usize % REGION_LOSS_SIZES.len()],
             _ if has_suspensions(seed) => SUSPENSION_SIZES[seed as usize % SUSPENSION_SIZES.len()],
             31 => LARGE_SIZES[(seed / 32) as usize % LARGE_SIZES.len()],

@@ -259,3 +259,52 @@ fn a_frontier_that_is_not_durable_is_not_visible() {
     history.check_convergence(&mut cluster);
     assert!(choose_cut(&mut cluster, FIRST).notices.is_empty());
 }
+
+/// Returns a stopped cluster in which the storage logs have the only copies of 40 commits.
+fn stop_with_storage_logs(seed: u64) -> (Cluster, History) {
+    let mut options = Options::default();
+    options.storage.checkpoint_byte_count = 1 << 30;
+    let mut cluster = Cluster::start_with_options(3, 1, seed, options);
+    let mut history = History::default();
+    history.run_writes(&mut cluster, &[FIRST], BASKET, (50 * MILLISECOND, 2 * SECOND));
+    cluster.run_for(3 * SECOND);
+    history.collect_outcomes(&mut cluster);
+    cluster.list_nodes().into_iter().for_each(|node| cluster.kill_process(node));
+    (cluster, history)
+}
+
+#[test]
+fn replicas_combine_the_intact_records_of_their_damaged_logs() {
+    for seed in 0..12 {
+        let (mut cluster, mut history) = stop_with_storage_logs(seed);
+        for (node, percentage) in cluster.list_nodes().into_iter().zip([20, 45, 70]) {
+            let mut paths = cluster.get_node(node).list_files("storage").into_iter();
+            let path = paths.rfind(|path| path.extension() == Some("log".as_ref())).unwrap();
+            let offset = cluster.get_node(node).get_file_length(&path) * percentage / 100;
+            // The longer runs of bytes include headers.
+            for offset in offset..=offset + seed * seed * 4 {
+                cluster.get_node(node).damage_file(&path, Damage::InvertByte(offset));
+            }
+        }
+        if seed % 2 == 1 {
+            cluster.remove_faults();
+            cluster.list_nodes().into_iter().for_each(|node| cluster.crash_node(node));
+        }
+        history.check_convergence(&mut cluster);
+        assert!(cluster.seals.is_empty());
+        assert_eq!(count_damaged_directories(&cluster, FIRST), 1);
+    }
+}
+
+#[test]
+fn the_loss_of_all_commit_logs_voids_no_replicated_commit() {
+    let (mut cluster, mut history) = stop_with_storage_logs(1);
+    for node in cluster.list_nodes() {
+        for path in cluster.get_node(node).list_files("log/live") {
+            cluster.get_node(node).damage_file(&path, Damage::Remove);
+        }
+    }
+    history.check_convergence(&mut cluster);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.seals.is_empty());
+}

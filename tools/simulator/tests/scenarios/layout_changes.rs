@@ -13,7 +13,7 @@ use rumordb_replication::{LayoutPhase, MemberRole};
 use rumordb_simulator::cluster::{Cluster, FailureDetector};
 use rumordb_simulator::history::{BASKET, History, LOAD, Shape, get_client};
 use rumordb_simulator::node::{Damage, Options};
-use rumordb_types::{Cut, NodeId, SqlState};
+use rumordb_types::{Cut, NodeId, SqlResult, SqlState};
 
 use crate::support::{FIRST, MILLISECOND, SECOND, choose_cut, list_other_nodes, start_cluster};
 
@@ -582,4 +582,39 @@ fn an_isolated_old_disk_has_a_notice_for_a_region_that_was_added_and_removed_sin
     cluster.start_node(FIRST);
     cluster.run_for(10 * SECOND);
     assert!(history.check_notices(&cluster, FIRST));
+}
+
+/// Node 2 misses `replicated_count` commits that the logs release. Node 0 then makes one that only it stores.
+fn remove_replicas_beside_a_lagging_one(replicated_count: usize) -> SqlResult<()> {
+    let (mut cluster, mut history) = start_cluster(6, 3);
+    cluster.crash_node(NodeId(2));
+    for _ in 0..replicated_count {
+        history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.crash_node(NodeId(1));
+    history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.crash_node(FIRST);
+    cluster.start_node(NodeId(2));
+    cluster.run_for(5 * SECOND);
+    // Node 2 has never seen the replicated commits as such.
+    cluster.remove_dead_nodes(NodeId(2), &[FIRST, NodeId(1)])
+}
+
+#[test]
+fn a_dead_removal_gives_up_only_unreplicated_commits() {
+    assert_eq!(remove_replicas_beside_a_lagging_one(0), Ok(()));
+    assert!(remove_replicas_beside_a_lagging_one(3).unwrap_err().message.contains("last replica"));
+}
+
+#[test]
+fn a_node_that_was_added_and_never_started_causes_no_notice() {
+    let (mut cluster, _) = start_cluster(3, 3);
+    let (_, request) = cluster.provision_nodes(1);
+    cluster.execute_request(FIRST, Request::ChangeLayout(request)).unwrap();
+    cluster.run_for(60 * SECOND);
+    let plan = choose_cut(&mut cluster, FIRST);
+    assert_eq!(plan.notices, [""; 0]);
+    assert!(plan.completeness.compute_staleness().unwrap() < 17 * SECOND);
 }

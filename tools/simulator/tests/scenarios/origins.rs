@@ -137,9 +137,10 @@ fn a_slow_large_commit_delays_only_its_own_session_and_fails_no_read() {
         .unwrap();
 }
 
+/// A remote mirror would stay reachable, and may take over the commit in time.
 #[test]
 fn a_read_that_is_catching_up_fails_soon_after_its_source_becomes_unreachable() {
-    let (mut cluster, mut history) = start_cluster(6, 3);
+    let (mut cluster, mut history) = start_with_near_mirrors(6);
     cluster.worker_delays.insert((Lane::Bulk, Role::Read), 60 * SECOND);
     let index = history.start_write(&mut cluster, SHARED_NODE, &Cut::default(), LOAD);
     let vector = history.wait_for_outcome(&mut cluster, index).unwrap().token.vector;

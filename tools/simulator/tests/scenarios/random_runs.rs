@@ -1,8 +1,9 @@
 //! A short share of the seeds that `rumordb-simulator faults` runs.
 
 use rumordb_simulator::random_run::{
-    FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_REGION_LOSS_SEED,
-    FIRST_RETURNING_NODE_SEED, FIRST_SLOW_LINK_SEED, FIRST_SUSPENSION_SEED, run_seed, run_seeds,
+    FIRST_CONFIRMATION_SEED, FIRST_LAYOUT_CHANGE_SEED, FIRST_MEMBER_ROLE_SEED,
+    FIRST_REGION_LOSS_SEED, FIRST_RETURNING_NODE_SEED, FIRST_SLOW_LINK_SEED, FIRST_SUSPENSION_SEED,
+    run_seed, run_seeds,
 };
 
 #[test]
@@ -77,6 +78,16 @@ fn a_destroyed_region_loses_no_commit_of_a_connected_node() {
     for event in ["commits that survived their region", "removed regions"] {
         assert!(coverage[event] > 0, "expected some {event}");
     }
+}
+
+#[test]
+fn commits_survive_their_region_beside_members_of_every_role() {
+    let (failed_seeds, coverage) = run_seeds(FIRST_MEMBER_ROLE_SEED..FIRST_MEMBER_ROLE_SEED + 42);
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    for role in ["unstarted", "joining", "draining", "returning"] {
+        assert!(coverage[&*format!("{role} nodes")] > 0, "expected some {role} nodes");
+    }
+    assert!(coverage["backlogs that must survive"] > 0);
 }
 
 #[test]

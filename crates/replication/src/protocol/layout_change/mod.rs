@@ -29,6 +29,7 @@
 
 mod adoption;
 mod handover;
+mod removal_check;
 mod suspension;
 
 use std::collections::BTreeMap;
@@ -36,10 +37,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use rumordb_types::{CommitId, Layout, NodeId, PartitionId, SqlError, SqlState, VersionVector};
+use rumordb_types::{
+    CommitId, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::handover::{Handover, Handovers};
+use self::removal_check::RemovalCheck;
 pub(super) use self::suspension::Suspender;
 use super::context::Context;
 use super::node_set::NodeSet;
@@ -86,6 +90,7 @@ pub(super) struct LayoutChange {
     pending: Option<Arc<LayoutState>>,
     /// The requests that wait until `pending` is durable.
     requests: Vec<RequestId>,
+    removal_checks: Vec<RemovalCheck>,
     is_storing: bool,
     retry_time: Duration,
     /// Whether the adopted state leaves no member anything to do.
@@ -107,6 +112,7 @@ impl LayoutChange {
         Self {
             pending: None,
             requests: Vec::new(),
+            removal_checks: Vec::new(),
             is_storing: false,
             retry_time: Duration::ZERO,
             is_settled: topology.state.is_settled(),
@@ -134,20 +140,29 @@ impl Protocol {
     }
 
     pub(super) fn handle_layout_request(&mut self, id: RequestId, request: LayoutRequest) {
-        let state = LayoutState::clone(self.get_newest_state());
-        let peers = &self.context.peers;
-        // The commits that only the logs of unreachable nodes hold are given up with those nodes.
-        let mut lagging = NodeSet::default();
-        for (origin, entry) in self.gossiper.get_frontier().iter() {
-            if !peers.is_down(origin.get_node())
-                || self.checkpointer.release.get_replicated_sequence(origin) >= entry.sequence
-            {
-                lagging.unite(&entry.lagging);
+        let lagging = self.gossiper.get_frontier().collect_lagging_nodes();
+        match self.apply_layout_request(request.clone(), lagging) {
+            Err(_) if matches!(request, LayoutRequest::RemoveDeadNodes(_)) => {
+                self.start_removal_check(id, request)
             }
+            result => self.finish_layout_request(id, result),
         }
+    }
+
+    /// Returns the state after `request`, if the replicas of `lagging` lack commits that must survive.
+    fn apply_layout_request(
+        &self,
+        request: LayoutRequest,
+        mut lagging: NodeSet,
+    ) -> SqlResult<LayoutState> {
+        let (state, peers) = (LayoutState::clone(self.get_newest_state()), &self.context.peers);
         lagging.intersect(&peers.states.backlogged);
         let is_incomplete = |node| peers.states.recovering.contains(node) || lagging.contains(node);
-        match state.apply_request(request, |node| peers.is_down(node), is_incomplete) {
+        state.apply_request(request, |node| peers.is_down(node), is_incomplete)
+    }
+
+    fn finish_layout_request(&mut self, id: RequestId, result: SqlResult<LayoutState>) {
+        match result {
             Ok(changed) => {
                 self.update_state(|state| *state = changed);
                 self.layout_change.requests.push(id);
@@ -258,6 +273,7 @@ impl Protocol {
             self.remove_drained_nodes(self.context.node);
         }
         self.advance_suspensions();
+        self.advance_removal_checks();
         let change = &self.layout_change;
         // After a split, only another old replica can refill an old replica. If there is none, the
         // recovery ends only once the old layout is dropped.
