@@ -47,6 +47,9 @@ pub struct CatalogDump {
     /// The default privileges.
     #[serde(default)]
     pub default_grants: Vec<DefaultGrantDump>,
+    /// Only in a call of a restore: rows of `system.conflicts`, which a backup has in other files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub conflicts: Vec<[String; 6]>,
 }
 
 /// One default privilege.

@@ -164,10 +164,7 @@ async fn report_transfer(
         );
     }
     if conflict_count > 0 {
-        println!(
-            "{conflict_count} rows of system.conflicts are in the backup's directory `conflicts`, \
-             which a restore does not load"
-        );
+        println!("{verb} {conflict_count} rows of system.conflicts");
     }
     notices.iter().for_each(|notice| eprintln!("warning: when the backup started, {notice}"));
     Ok(())

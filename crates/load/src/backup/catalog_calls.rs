@@ -64,6 +64,9 @@ pub(super) fn format_restore_calls(catalog: &CatalogDump) -> Result<Vec<String>>
     for grants in remainder.schema_grants {
         parts.reserve_part(&grants)?.schema_grants.push(grants);
     }
+    for conflict in remainder.conflicts {
+        parts.reserve_part(&conflict)?.conflicts.push(conflict);
+    }
     parts.reserve_part(&remainder.database_grants)?.database_grants =
         remainder.database_grants.clone();
     let format_call = |part| {

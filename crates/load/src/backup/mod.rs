@@ -9,6 +9,7 @@
 
 mod base;
 mod catalog_calls;
+mod conflicts;
 mod download;
 mod manifest;
 mod restore;

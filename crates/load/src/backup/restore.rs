@@ -1,4 +1,4 @@
-//! Verifies a backup, creates its tables, loads them, and then creates its views, roles, privileges
+//! Verifies a backup, creates its tables, loads them and the conflicts, and then creates its views, roles, privileges
 //! and retention policies. So only a superuser can read a table that is partly restored, and no row
 //! arrives after its expiry.
 
@@ -16,6 +16,7 @@ use tokio_postgres::Client;
 
 use super::BackupSummary;
 use super::catalog_calls::format_restore_calls;
+use super::conflicts::read_conflict_calls;
 use super::manifest::{CATALOG_FILE, Manifest, read_catalog};
 use super::table_selection::select_table;
 use crate::cluster::{
@@ -86,6 +87,9 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
             token =
                 result.with_context(|| format!("cannot restore table \"{}\"", definition.name))?;
         }
+        token = load_conflicts(&cluster, token.clone(), &manifest, &directory)
+            .await
+            .context("cannot restore system.conflicts")?;
         // With the token, no cut has the privileges without all rows.
         let client = cluster.connect_client(0).await.map_err(LoadError)?;
         let mut calls = format_restore_calls(&catalog)?;
@@ -219,6 +223,26 @@ async fn load_table(
         (upload.await.map_err(LoadError)?, manifest.count_rows(Some(&table.name)));
     ensure!(actual == expected, "{actual} rows were loaded, but the manifest lists {expected}");
     check_stored_rows(cluster, &token, table, expected).await.map(|()| token)
+}
+
+/// Loads the conflicts of `manifest` after the commits of `token`, and returns a token that covers both.
+async fn load_conflicts(
+    cluster: &Cluster,
+    mut token: String,
+    manifest: &Manifest,
+    directory: &Location,
+) -> Result<String> {
+    let files = manifest.list_files(None).filter(|file| file.row_count > Some(0));
+    let paths = files.map(|file| directory.join_path(&file.path)).collect_vec();
+    let (sender, mut transactions) = tokio::sync::mpsc::channel(1);
+    let read_files = move || paths.iter().try_for_each(|path| read_conflict_calls(path, &sender));
+    let reader = tokio::task::spawn_blocking(read_files);
+    let client = cluster.connect_client(0).await.map_err(LoadError)?;
+    while let Some(calls) = transactions.recv().await {
+        let result = execute_restore_calls(&client, &[token], calls, COMMIT_AND_SHOW_TOKEN).await;
+        token = result.map_err(LoadError)?;
+    }
+    reader.await?.map(|()| token)
 }
 
 /// Fails if a query with `token` counts fewer than `expected` rows of `table`.

@@ -1,5 +1,7 @@
 //! Executes `CALL rumordb.restore_catalog(json)`, which creates the objects of a backup.
 
+mod conflicts;
+
 use itertools::Itertools;
 use rumordb_catalog::{
     Alteration, CatalogChange, CatalogDump, DatabasePrivilege, DefaultScope, GrantDump,
@@ -8,6 +10,7 @@ use rumordb_catalog::{
 };
 use rumordb_types::{MutationBody, SqlError, SqlResult, SqlState};
 
+use self::conflicts::build_conflict_restoration;
 use super::Session;
 use super::roles::generate_id;
 use crate::parser::{AccessStatement, RoleOptions};
@@ -27,6 +30,10 @@ impl Session {
             })
         };
         let mut dump = self.node.run_planning(parse_dump).await?;
+        let rows = std::mem::take(&mut dump.conflicts);
+        if let Some(mutation) = self.node.run_planning(|| build_conflict_restoration(rows)).await? {
+            self.transaction.writes.add_mutation(&self.node, mutation)?;
+        }
         for name in &dump.schemas {
             if self.snapshot.catalog.find_schema(name).is_none() {
                 self.create_schema(name, None)?;

@@ -1,0 +1,51 @@
+//! Reads the conflicts of a backup, as calls of `restore_catalog`.
+
+use anyhow::{Context, Result};
+use arrow::array::{AsArray, RecordBatch};
+use itertools::Itertools;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use rumordb_catalog::CatalogDump;
+use tokio::sync::mpsc;
+
+use super::catalog_calls::format_restore_calls;
+use crate::LoadError;
+use crate::location::{InputFile, Location};
+
+/// The size of the conflicts in one transaction, unless a single one is larger.
+const TRANSACTION_BYTES: usize = 512 << 10;
+const ROWS_PER_BATCH: usize = 64;
+
+/// Sends the statements of each transaction that restores some conflicts of the file `path`. It blocks.
+pub(super) fn read_conflict_calls(
+    path: &Location,
+    sender: &mpsc::Sender<Vec<String>>,
+) -> Result<()> {
+    let file = InputFile::open(path).map_err(LoadError)?;
+    let batches = ParquetRecordBatchReaderBuilder::try_new(file.open_reader()?)?;
+    let batches = batches.with_batch_size(ROWS_PER_BATCH).build()?;
+    let send_calls = |conflicts| {
+        let calls = format_restore_calls(&CatalogDump { conflicts, ..Default::default() })?;
+        anyhow::Ok(sender.blocking_send(calls)?)
+    };
+    let (mut conflicts, mut byte_count) = (Vec::new(), 0);
+    for batch in batches {
+        for row in list_rows(&batch?).with_context(|| format!("{path} has other columns"))? {
+            let row_size = row.iter().map(String::len).sum::<usize>();
+            if byte_count + row_size > TRANSACTION_BYTES && !conflicts.is_empty() {
+                send_calls(std::mem::take(&mut conflicts))?;
+                byte_count = 0;
+            }
+            byte_count += row_size;
+            conflicts.push(row);
+        }
+    }
+    send_calls(conflicts)
+}
+
+fn list_rows(batch: &RecordBatch) -> Option<Vec<[String; 6]>> {
+    let read_row = |index| {
+        let columns = batch.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
+        columns.map(|column| column.value(index).to_owned()).collect_array()
+    };
+    (0..batch.num_rows()).map(read_row).collect()
+}
