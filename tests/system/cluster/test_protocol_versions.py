@@ -21,6 +21,9 @@ SERIALIZED_TYPE = re.compile(
 )
 CONSTANT = re.compile(r"const (\w+): (?:ServiceId|Service<\w+>) =\s+(.*);")
 IGNORED_TEXT = re.compile(r"//.*|#\[(?!serde).*\]|\bpub\b(\([^)]*\))?|\b\w+: |\s")
+# These are only ever JSON, whose readers skip an unknown field and fill one that has a default.
+JSON_TYPES = {"CatalogDump", "PublicationEntry", "TableDump"}
+DEFAULT_FIELDS = re.compile(r"(,#\[serde\(default\b[^\]]*\)\][^,]+)+}")
 
 
 def read_current_sources():
@@ -60,7 +63,10 @@ def list_violations(released_sources, sources):
     if version > released_version and not is_adjacent:
         return []
 
-    def is_compatible(old, new):
+    def is_compatible(name, old, new):
+        has_new_fields = new.startswith(old[:-1]) and DEFAULT_FIELDS.fullmatch(new, len(old) - 1)
+        if name in JSON_TYPES and has_new_fields:
+            return True
         has_new_variants = re.match(r"(#\[.*?\])*enum", old) and new.startswith(old[:-1] + ",")
         return old == new or (is_adjacent and has_new_variants)
 
@@ -69,7 +75,8 @@ def list_violations(released_sources, sources):
         key[1]
         for key, old_definitions in collect_definitions(released_sources).items()
         for old in old_definitions
-        if key in definitions and not any(is_compatible(old, new) for new in definitions[key])
+        if key in definitions
+        and not any(is_compatible(key[1], old, new) for new in definitions[key])
     ]
 
 
