@@ -267,7 +267,7 @@ impl CommitIndex {
         Ok(self.deletion_rows.get_or_init(|| rows))
     }
 
-    /// Returns the updates, upserts and deletions that have seen a void commit. The first call with
+    /// Returns the updates, deletions and conditional inserts that have seen a void commit. The first call with
     /// these `seals` reads all pages.
     pub fn find_void_readers(&self, seals: &Seals) -> SqlResult<RoaringBitmap> {
         if let Some((cached_seals, rows)) = &*self.void_readers.lock()
@@ -278,7 +278,9 @@ impl CommitIndex {
         let mut rows = RoaringBitmap::new();
         self.visit_runs(|run| {
             let Provenance { commit, action, .. } = &run.first;
-            if (action.is_deletion() || action.get_assignments().is_some())
+            if (action.is_deletion()
+                || action.get_assignments().is_some()
+                || *action == Action::InsertIfAbsent && commit.lists_unread_values())
                 && !list_seen_void_commits(seals, commit).is_empty()
             {
                 rows.insert_range(run.rows);

@@ -5,6 +5,7 @@
 //! without having seen all of those, and any operation that cannot apply, is a conflict.
 
 use itertools::Itertools;
+use rumordb_types::conflict_rule::CheckedInserts;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, ConflictRule, ExclusiveTable, HybridTimestamp, MetadataField,
     MetadataTag, OriginId, TableSchema, UpsertBranch, Value,
@@ -78,8 +79,8 @@ pub(crate) struct KeyState {
     /// Present once the key has had a stamp. A stored summary has it after its other parts.
     #[serde(skip)]
     pub stamps: Option<Box<KeyStamps>>,
-    /// The writers that a [void commit](crate::conflicts::void_reads) may have hidden from the next operation.
-    /// Only the search for conflicts sets them.
+    /// The writers whose values the next operation may not have been able to read: see
+    /// [`crate::conflicts::hidden_values`]. Only the search for conflicts sets them.
     #[serde(skip)]
     pub hidden_writers: Vec<CommitId>,
 }
@@ -155,7 +156,11 @@ impl KeyState {
                 | Action::UpsertVersion1(assignments),
                 Some(_),
             ) => self.update_row(schema, commit, assignments),
-            (_, Some(current)) if current == row && !self.is_other_key_change(commit, action) => {
+            (_, Some(current))
+                if current == row
+                    && !self.is_other_key_change(commit, action)
+                    && !self.is_checked_insert(schema, commit, action) =>
+            {
                 let conflict = self.find_merged_row(commit, action, row);
                 if conflict.is_none() {
                     self.add_resend(commit.id);
@@ -167,10 +172,16 @@ impl KeyState {
                 let mut writers =
                     differing.flat_map(|index| self.get_writers(schema.columns[index].id));
                 let has_unseen_writer = writers.any(|&writer| !commit.has_seen(writer));
-                (has_unseen_writer || *action == Action::InsertNew).then(|| {
-                    let (lost, winning) = (list_values(row), list_values(current));
-                    ReplayConflict::new(ConflictKind::SkippedInsert, vec![], lost, winning)
-                })
+                // Without the row's insert, the updates that the statement has seen had no effect.
+                let may_have_inserted = commit.lists_unread_values()
+                    && (self.inserter.is_some_and(|inserter| !commit.has_seen(inserter))
+                        || !self.hidden_writers.is_empty());
+                (has_unseen_writer || may_have_inserted || *action == Action::InsertNew).then(
+                    || {
+                        let (lost, winning) = (list_values(row), list_values(current));
+                        ReplayConflict::new(ConflictKind::SkippedInsert, vec![], lost, winning)
+                    },
+                )
             }
             (
                 Action::Insert
@@ -233,7 +244,7 @@ impl KeyState {
         for Assignment { column, .. } in assignments {
             let writers = find_writers(&mut self.column_writers, self.inserter, *column);
             self.stamps.iter_mut().for_each(|stamps| stamps.add_writer(commit, writers));
-            add_commit(writers, commit.id, |&writer| writer);
+            add_commit(writers, commit.id, |&writer| writer, &[]);
         }
         self.prune_hidden_writes();
     }
@@ -294,6 +305,66 @@ impl KeyState {
                 UpsertBranch::Update => false,
                 UpsertBranch::Unknown => !operation.commit.has_seen(inserter),
             }
+    }
+
+    /// Returns whether `action` is an insert that has followed a read, and so repeats no other commit's.
+    fn is_checked_insert(
+        &self,
+        schema: &TableSchema,
+        commit: &CommitHeader,
+        action: &Action,
+    ) -> bool {
+        let tables = || commit.dependencies.rule.get_field::<CheckedInserts>();
+        matches!(action, Action::Insert | Action::BulkInsert | Action::InsertNew)
+            && self.inserter != Some(commit.id)
+            && tables().is_some_and(|tables| tables.0.contains(&schema.id))
+    }
+
+    /// Iterates over the writers of `column` whose values the next operation, of `commit`, has not read.
+    pub fn list_unread_writers(
+        &self,
+        commit: &CommitHeader,
+        column: ColumnId,
+    ) -> impl Iterator<Item = CommitId> {
+        self.get_writers(column).iter().copied().filter(move |writer| {
+            !has_seen_value(commit, &self.stamps, *writer) || self.hidden_writers.contains(writer)
+        })
+    }
+
+    /// Returns the increments of the next `operation` that a value discards which it has not read: NULL, NaN
+    /// or an infinity.
+    pub fn find_discarded_increments(
+        &self,
+        schema: &TableSchema,
+        Provenance { commit, action, .. }: &Provenance,
+    ) -> Option<ReplayConflict> {
+        let (row, assignments) = (self.row.as_ref()?, action.get_assignments()?);
+        let find_values = |Assignment { column, action }: &Assignment| {
+            let index = schema.find_column_by_id(*column).filter(|_| action.is_increment())?;
+            (!is_finite(&row[index])
+                && commit.lists_unread_values()
+                && self.list_unread_writers(commit, *column).next().is_some())
+            .then(|| ((index, action.get_operand().clone()), (index, row[index].clone())))
+        };
+        let (lost, winning): (Vec<_>, Vec<_>) = assignments.iter().filter_map(find_values).unzip();
+        // A statement that fails is listed whole.
+        (!lost.is_empty() && evaluate_assignments(schema, row, assignments).is_some())
+            .then(|| ReplayConflict::new(ConflictKind::FailedIncrement, vec![], lost, winning))
+    }
+
+    /// Returns whether the next `operation` sets a value, and may fail to by an increment of a column
+    /// with a concurrent write.
+    pub fn has_conditional_assignment(
+        &self,
+        Provenance { commit, action, .. }: &Provenance,
+    ) -> bool {
+        let assignments = action.get_assignments().unwrap_or_default();
+        let may_fail = |Assignment { column, action }: &Assignment| {
+            action.is_increment() && self.list_unread_writers(commit, *column).next().is_some()
+        };
+        assignments.iter().any(|assignment| !assignment.action.is_increment())
+            && assignments.iter().any(may_fail)
+            && commit.lists_unread_values()
     }
 
     /// Returns whether `action` moves a row onto this one, unless a concurrent commit has moved this one
@@ -395,7 +466,7 @@ impl KeyState {
         commit: &CommitHeader,
         new_key: Option<&Key>,
     ) -> Option<ReplayConflict> {
-        add_commit(&mut self.deleters, (commit.id, commit.timestamp), |deleter| deleter.0);
+        add_commit(&mut self.deleters, (commit.id, commit.timestamp), |deleter| deleter.0, &[]);
         let conflict = match self.row.take() {
             Some(row) => {
                 self.key_change = None;
@@ -465,7 +536,10 @@ impl KeyState {
         let (mut losers, mut lost, mut winning) = (Vec::new(), Vec::new(), Vec::new());
         for ((index, value), assignment) in results.into_iter().zip(assignments) {
             let writers = find_writers(&mut self.column_writers, self.inserter, assignment.column);
-            if assignment.action.is_increment() {
+            // An amount that is not finite replaces the value, as an assignment does.
+            let is_increment = assignment.action.is_increment()
+                && (is_finite(assignment.action.get_operand()) || !commit.lists_unread_values());
+            if is_increment {
                 let key = (schema.id, schema.primary_key.iter().map(|&index| &row[index]));
                 let rule = &commit.dependencies.rule;
                 if let Some(replaced) = rule.find_replaced_increment(key, assignment.column) {
@@ -497,7 +571,9 @@ impl KeyState {
                     winning.push((index, value.clone()));
                 }
             }
-            add_commit(writers, commit.id, |&writer| writer);
+            let hidden_writers = Some(&self.hidden_writers[..])
+                .filter(|hidden| !hidden.is_empty() && commit.lists_unread_values());
+            add_commit(writers, commit.id, |&writer| writer, hidden_writers.unwrap_or_default());
             if row[index] != value {
                 (row[index], self.row_change) = (value, Some(RowChange::Modified));
             }
@@ -554,21 +630,31 @@ fn find_writers(
     &mut column_writers[index].1
 }
 
-/// Adds `added` to `commits`, and keeps the last two of its origin.
+/// Adds `added` to `commits`, and keeps the last two of its origin. It displaces none of `hidden_commits`.
 fn add_commit<T: PartialEq>(
     commits: &mut Vec<T>,
     added: T,
     get_id: impl Copy + Fn(&T) -> CommitId,
+    hidden_commits: &[CommitId],
 ) {
     if commits.contains(&added) {
         return;
     }
     let origin = get_id(&added).origin;
     commits.push(added);
-    let of_origin = commits.iter().map(get_id).filter(|id| id.origin == origin);
+    let of_origin =
+        commits.iter().map(get_id).filter(|id| id.origin == origin && !hidden_commits.contains(id));
     if of_origin.clone().count() > 2 {
         let earliest = of_origin.min();
         commits.retain(|commit| Some(get_id(commit)) != earliest);
+    }
+}
+
+/// Returns whether a sum with `value` depends on its other operand.
+pub(crate) fn is_finite(value: &Value) -> bool {
+    match value {
+        Value::Float(bits) => f64::from_bits(*bits).is_finite(),
+        _ => *value != Value::Null,
     }
 }
 

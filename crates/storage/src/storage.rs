@@ -343,23 +343,30 @@ impl Storage {
         cut: &VersionVector,
     ) -> SqlResult<Vec<Conflict>> {
         let mut conflicts = Vec::new();
-        self.visit_conflicts(partition, cut, &ConflictFilter::default(), |batch| {
-            conflicts.extend(batch);
-            Ok(())
-        })?;
+        self.visit_conflicts(
+            partition,
+            (cut, &Seals::default()),
+            &ConflictFilter::default(),
+            |batch| {
+                conflicts.extend(batch);
+                Ok(())
+            },
+        )?;
         Ok(conflicts)
     }
 
     /// Passes at least the conflicts at `cut` that `filter` selects to `visit_batch`, in bounded
-    /// memory. A batch may be empty. Each conflict is reported by exactly one partition.
+    /// memory. A batch may be empty. Each conflict is reported by exactly one partition. `seals` are those
+    /// with which the cut was chosen. This node may not have stored them yet.
     pub fn visit_conflicts(
         &self,
         partition: PartitionId,
-        cut: &VersionVector,
+        (cut, seals): (&VersionVector, &Seals),
         filter: &ConflictFilter,
         visit_batch: impl FnMut(Vec<Conflict>) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let (replica, seals) = (self.get_replica(partition)?, self.state.load().seals.clone());
+        let (replica, seals) =
+            (self.get_replica(partition)?, self.get_seals().merge_at_cut(seals, cut));
         visit_conflicts(&replica, cut, &seals, filter, visit_batch)
     }
 
@@ -413,6 +420,11 @@ impl Storage {
             state.rebuild_catalog();
             self.state.store(Arc::new(state));
         }
+    }
+
+    /// Returns the argument of the last call of [`Self::set_seals`].
+    pub fn get_seals(&self) -> Arc<Seals> {
+        self.state.load().seals.clone()
     }
 
     /// Sets the cut below which no new query reads. Rows expire or are erased only for commits in it.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use rumordb_replication::{CommitReceipt, CommitRequest};
-use rumordb_types::{ClientId, Cut, Mutation, TableSchema};
+use rumordb_types::conflict_rule::{CheckedInserts, UnreadValueRule};
+use rumordb_types::{ClientId, Cut, Mutation, MutationBody, Operation, TableId, TableSchema};
 
 use crate::read_set::{Results, ReturnedRowUses};
 use crate::{CommitValidator, ReadSet, RowReader, WriteSet};
@@ -18,6 +19,7 @@ pub struct Transaction {
     /// What its statements assume about the catalog.
     pub validator: CommitValidator,
     pub(crate) returned_row_uses: ReturnedRowUses,
+    checked_inserts: CheckedInserts,
 }
 
 /// A state to which a [`Transaction`] can return.
@@ -37,6 +39,7 @@ pub struct PendingCommit {
     validator: CommitValidator,
     returned_row_uses: ReturnedRowUses,
     results: Results,
+    checked_inserts: CheckedInserts,
 }
 
 impl Transaction {
@@ -55,12 +58,25 @@ impl Transaction {
         read_set.record_savepoint_rollback();
     }
 
+    /// Records that a statement has found, or may have found, that `table` lacks a row.
+    pub fn record_missing_row(&mut self, table: TableId) {
+        self.checked_inserts.0.insert(table);
+    }
+
     /// Ends the transaction, and returns what it commits.
     pub fn start_commit(self) -> PendingCommit {
-        let Self { cut, mut writes, validator, mut returned_row_uses } = self;
+        let Self { cut, mut writes, validator, mut returned_row_uses, checked_inserts } = self;
         let results = returned_row_uses.take_results(&writes);
         let mutations = writes.take_mutations();
-        PendingCommit { mutations, cut, _writes: writes, validator, returned_row_uses, results }
+        PendingCommit {
+            mutations,
+            cut,
+            _writes: writes,
+            validator,
+            returned_row_uses,
+            results,
+            checked_inserts,
+        }
     }
 }
 
@@ -80,6 +96,32 @@ impl PendingCommit {
             read_set.choose_read_cut(reader, cuts, &mutations, &self.returned_row_uses).await;
         let metadata = self.validator.describe_name_use().build_metadata();
         CommitRequest { client, token: token.clone(), read_cut, mutations, metadata }
+    }
+
+    /// Marks `request` for the conflict rule of protocol version 9, unless that has no effect on its writes.
+    pub fn add_rule_fields(&mut self, request: &mut CommitRequest) {
+        let (mut is_conditional, mut checked_inserts) = (false, CheckedInserts::default());
+        for Mutation { schema, body } in &request.mutations {
+            let is_insert = |operation: &Operation| {
+                matches!(operation, Operation::Insert { .. } | Operation::InsertNew { .. })
+            };
+            let has_insert = match body {
+                MutationBody::Operations(operations) => {
+                    is_conditional |= !operations.iter().all(is_insert);
+                    operations.iter().any(is_insert)
+                }
+                MutationBody::Blocks(_) => true,
+            };
+            if has_insert && self.checked_inserts.0.contains(&schema.id) {
+                checked_inserts.0.insert(schema.id);
+            }
+        }
+        if is_conditional {
+            request.metadata.insert_field(&UnreadValueRule);
+        }
+        if !checked_inserts.0.is_empty() {
+            request.metadata.insert_field(&checked_inserts);
+        }
     }
 
     /// Records in `read_set` that the request has committed with `receipt`, or has failed.

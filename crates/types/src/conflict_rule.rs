@@ -4,14 +4,15 @@
 //! would therefore change the conflicts of old commits, and replicas of different releases would
 //! disagree. So each commit names the version by which its operations are judged.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
 use crate::{
-    ColumnId, CommitId, HybridTimestamp, Metadata, MetadataField, NodeId, TableId, Value,
-    VersionVector,
+    ColumnId, CommitId, HybridTimestamp, Metadata, MetadataField, MetadataTag, NodeId, TableId,
+    Value, VersionVector,
 };
 
 /// The version of the conflict rule of one commit.
@@ -80,6 +81,24 @@ pub struct RuleContext {
     pub late_nodes: Vec<NodeId>,
     /// The time before which the commits of `late_nodes` were visible.
     pub late_since: HybridTimestamp,
+}
+
+/// Marks a commit that has seen a value only if it could have read it, and whose discarded increments and
+/// NULLs are conflicts. Nodes write it from protocol version 9 on.
+#[derive(Serialize, Deserialize)]
+pub struct UnreadValueRule;
+
+impl MetadataField for UnreadValueRule {
+    const TAG: MetadataTag = MetadataTag::UnreadValueRule;
+}
+
+/// The tables in which a transaction has found a row to be missing. A second run would find the row and write
+/// something else, so its inserts into them are no resends, and conflict with an equal row.
+#[derive(Default, Serialize, Deserialize)]
+pub struct CheckedInserts(pub BTreeSet<TableId>);
+
+impl MetadataField for CheckedInserts {
+    const TAG: MetadataTag = MetadataTag::CheckedInserts;
 }
 
 impl Default for ConflictRule {
@@ -229,7 +248,7 @@ impl ConflictRule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MetadataTag, OriginId};
+    use crate::OriginId;
 
     const TABLE: TableId = TableId(5);
     const COLUMN: ColumnId = ColumnId(6);

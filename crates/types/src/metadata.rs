@@ -27,6 +27,10 @@ pub enum MetadataTag {
     StagedChunk = 40,
     /// A deletion has seen an insert if it has seen a resend of that.
     ResendRule = 60,
+    /// A value counts as seen only if the commit could have read it.
+    UnreadValueRule = 61,
+    /// The tables in which a commit has found a row to be missing before its inserts.
+    CheckedInserts = 62,
     /// The table of which a commit has seen more than its read cut says.
     ExclusiveTable = 80,
     /// The names and column ids that a restored table had in the cluster of its backup.

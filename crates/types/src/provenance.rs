@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::conflict_rule::UnreadValueRule;
 use crate::{
     Assignment, Commit, CommitId, DefaultColumns, Dependencies, HybridTimestamp, Operation,
     SkippedWrite, SqlError, SqlResult, Stamp, TableSchema, UpsertBranch, Value,
@@ -80,6 +81,11 @@ impl CommitHeader {
     /// Returns whether `other` is this commit or one of its dependencies.
     pub fn has_seen(&self, other: CommitId) -> bool {
         other == self.id || self.dependencies.has_seen(self.id.origin, other)
+    }
+
+    /// Returns whether the commit has the [`UnreadValueRule`].
+    pub fn lists_unread_values(&self) -> bool {
+        self.dependencies.rule.has_field::<UnreadValueRule>()
     }
 
     /// Returns whether the earlier commit `other`, of `timestamp`, is unseen and had not long been visible.

@@ -38,6 +38,17 @@ impl Seals {
         removed
     }
 
+    /// Returns these seals and `others` as they apply to a read of `cut`. A seal only rises, so of two
+    /// ends the higher one counts, and no commit of `cut` is void.
+    pub fn merge_at_cut(&self, others: &Self, cut: &VersionVector) -> Self {
+        let mut ends = BTreeMap::new();
+        for (origin, end) in self.iter().chain(others.iter()) {
+            let highest = ends.entry(origin).or_insert(cut.get_sequence(origin));
+            *highest = end.max(*highest);
+        }
+        Self(ends)
+    }
+
     /// Returns the commits of `vector` that are not void.
     pub fn select_valid_commits(&self, vector: &VersionVector) -> VersionVector {
         let mut valid = vector.clone();

@@ -32,7 +32,7 @@ pub struct InsertPlan {
     pub source: InsertSource,
     pub on_conflict: Option<ConflictAction>,
     pub returning: Option<Returning>,
-    /// The columns with a default that an upsert can discard without a conflict.
+    /// The columns whose defaults an upsert can discard without a conflict.
     pub discardable_columns: Vec<usize>,
 }
 
@@ -242,7 +242,7 @@ impl ColumnMapping {
     }
 }
 
-/// Returns the columns of `table` with a default, except those whose generated value `returning` shows:
+/// Returns the columns of `table`, except those whose generated default `returning` shows:
 /// the client may rely on that value.
 pub fn list_discardable_columns(table: &CatalogTable, returning: Option<&Returning>) -> Vec<usize> {
     let has_constant_default = |column| {
@@ -254,8 +254,11 @@ pub fn list_discardable_columns(table: &CatalogTable, returning: Option<&Returni
         matches!(operand, Some(Operand::Constant(_)))
     };
     let is_returned = |column| returning.is_some_and(|clause| clause.may_return_column(column));
-    let columns = table.definition.columns.iter().positions(|column| column.default.is_some());
-    columns.filter(|&column| !is_returned(column) || has_constant_default(column)).collect()
+    let columns = &table.definition.columns;
+    let is_discardable = |&column: &usize| {
+        columns[column].default.is_none() || !is_returned(column) || has_constant_default(column)
+    };
+    (0..columns.len()).filter(is_discardable).collect()
 }
 
 fn plan_source(

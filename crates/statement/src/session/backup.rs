@@ -7,8 +7,9 @@ use arrow::datatypes::{Field, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rumordb_replication::NodeState;
+use rumordb_replication::Replication;
 use rumordb_sql::ResultColumn;
-use rumordb_storage::{SnapshotPart, Storage, TableSnapshot};
+use rumordb_storage::{SnapshotPart, TableSnapshot};
 use rumordb_transaction::{Reservation, decode_token, encode_token};
 use rumordb_types::{ColumnType, PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector};
 use serde_json::json;
@@ -49,8 +50,7 @@ impl Session {
                 replication.catch_up_to_cut(partition, &cut.vector, CUT_TIMEOUT).await?;
                 permit = Some(acquire_export_permit(&self.node).await?);
                 reservation.resize_buffer(&self.node, EXPORT_BYTES)?;
-                let open =
-                    move || open_export(replication.get_storage(), partition, &cut.vector, subject);
+                let open = move || open_export(&replication, partition, &cut.vector, subject);
                 self.node.run_conversion(ROW_GROUP_BYTES, open).await?
             }
         };
@@ -101,11 +101,12 @@ async fn acquire_export_permit(node: &Node) -> SqlResult<OwnedSemaphorePermit> {
 }
 
 fn open_export(
-    storage: &Arc<Storage>,
+    replication: &Replication,
     partition: PartitionId,
     cut: &VersionVector,
     subject: ExportSubject,
 ) -> SqlResult<FileChunks> {
+    let storage = replication.get_storage();
     match subject {
         ExportSubject::Catalog => {
             let catalog = storage.read_catalog(cut)?;
@@ -116,7 +117,7 @@ fn open_export(
             Ok(encode_json(&dump))
         }
         ExportSubject::Conflicts => {
-            let batches = stream_local_conflicts(storage.clone(), partition, cut.clone())?;
+            let batches = stream_local_conflicts(replication, partition, cut.clone())?;
             let columns = SystemTable::Conflicts.list_columns();
             let fields = columns
                 .iter()

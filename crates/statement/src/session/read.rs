@@ -59,6 +59,9 @@ impl Session {
             let rows = self
                 .read_keys(table, std::slice::from_ref(&key), None, ReadKind::KeyLookup)
                 .await?;
+            if rows.iter().any(Option::is_none) {
+                self.transaction.record_missing_row(table.schema.id);
+            }
             let access = Access::Lookup(hash_key(&key));
             self.read_set.record_query(&self.transaction, table, access);
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;

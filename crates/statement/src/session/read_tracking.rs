@@ -66,6 +66,7 @@ impl Session {
         if mutation.is_some_and(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
             return;
         }
+        self.record_missing_rows(plan, index);
         let (assignments, recomputed_columns) = match plan {
             PlanKind::Modify(plan) => (plan.get_assignments(), &plan.recomputed_columns[..]),
             PlanKind::Insert(plan)
@@ -82,6 +83,23 @@ impl Session {
             constant_columns: constants.map(|plan| plan.column).collect(),
         };
         self.read_set.record_write(&mut self.transaction, index, &write);
+    }
+
+    /// Records whether the statement `plan`, whose first mutation has `index`, may have missed a row that
+    /// it computes a value from.
+    fn record_missing_rows(&mut self, plan: &PlanKind, index: usize) {
+        let has_written = self.transaction.writes.get_mutation_count() > index;
+        let table = match plan {
+            PlanKind::Merge(plan) => &plan.table,
+            PlanKind::Modify(plan)
+                if plan.get_assignments().iter().any(|plan| plan.get_expression().is_some())
+                    && (!has_written || !self.client_writes.unanswered_nodes.is_empty()) =>
+            {
+                &plan.table
+            }
+            _ => return,
+        };
+        self.transaction.record_missing_row(table.schema.id);
     }
 
     /// Records in the session's scans which of the rows that `operations` overwrite they have omitted.

@@ -320,6 +320,9 @@ impl Session {
                 request.read_cut = Some(read_cut);
                 request.metadata.insert_field(&receipts);
             }
+            if self.node.replication.get_network().is_version_common(9) {
+                commit.add_rule_fields(&mut request);
+            }
             let receipt = self.commit_after_client_writes(request).await;
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());
             if is_audited && let Err(error) = &receipt {

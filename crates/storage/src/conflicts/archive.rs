@@ -62,7 +62,10 @@ impl Storage {
         filter: &ConflictFilter,
         commit_copies: impl FnMut(Mutation) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        commit_in_parts(commit_copies, |visit| self.visit_conflicts(partition, cut, filter, visit))
+        let seals = self.get_seals();
+        commit_in_parts(commit_copies, |visit| {
+            self.visit_conflicts(partition, (cut, &seals), filter, visit)
+        })
     }
 }
 

@@ -8,6 +8,7 @@
 mod altered_columns;
 pub(crate) mod archive;
 pub(crate) mod forced_purges;
+pub(crate) mod hidden_values;
 mod late_rows;
 mod operation_id;
 pub(crate) mod search;

@@ -9,11 +9,11 @@ use roaring::RoaringBitmap;
 use rumordb_catalog::{Catalog, RetiredGeneration};
 use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
+use super::hidden_values::HiddenValues;
 use super::late_rows::{LateRow, find_erased_row};
 use super::operation_id::{OperationId, OperationNumbering, load_numberings};
 use super::skipped_writes::SkippedWrites;
 use super::upserts::{UpsertHistory, find_ignored_assignments};
-use super::void_reads::VoidReads;
 use super::{Conflict, ConflictFilter, format_id, hash_distribution_key, name_values};
 use crate::conflicts::altered_columns::AlteredColumns;
 use crate::encoding::hash_to_integer;
@@ -59,7 +59,7 @@ struct KeyReplay {
     skipped_writes: SkippedWrites,
     upserts: UpsertHistory,
     late_row: LateRow,
-    void_reads: VoidReads,
+    hidden_values: HiddenValues,
     /// The conflict of the last operation with an erased row. The preparation of an erasure must not
     /// copy it, because it would replace an earlier copy that has the values.
     erased_row: Option<(OperationId, ReplayConflict)>,
@@ -384,15 +384,18 @@ impl<'a> ConflictSearch<'a> {
                 && replay.erasing_deletion.is_some()
                 && !replay.state.has_unseen_deletion(&provenance.commit)
                 && !table.expiries.is_aged(commit);
-            if self.has_void_readers {
-                replay.state.hidden_writers =
-                    replay.void_reads.add_operation(self.seals, &provenance.commit, &replay.state);
-            }
+            let seals = self.has_void_readers.then_some(self.seals);
+            let conditions =
+                replay.hidden_values.start_operation(provenance, seals, &mut replay.state);
             let found = [
                 replay.upserts.find_expired_assignments(table, provenance, expired_row),
                 replay.upserts.add_operation(&table.schema, provenance, row, &replay.state),
+                replay.state.find_discarded_increments(&table.schema, provenance),
                 replay.state.apply_operation(&table.schema, provenance, row),
             ];
+            let [.., applied] = &found;
+            let kind = applied.as_ref().map(|conflict| conflict.kind);
+            replay.hidden_values.finish_operation(provenance, conditions, kind);
             if let Some(writes) = &self.late_writes {
                 let removed_row = removed_row.filter(|_| found.iter().all(Option::is_none));
                 let (rule, state) = ((writes, table.schema.id), &mut replay.state);

@@ -4,13 +4,11 @@
 //! concurrent insert precedes it, the replay applies only its assignments. A statement that has found a
 //! row has applied its assignments. If that row is concurrently removed, the replay only inserts.
 //!
-//! A statement that could not read its key has inserted if the row's insert is concurrent with it. Of
-//! the statements of one node, only the first can have done so. If it finds a row that a concurrent expiry
-//! hides, it may have applied its assignments to that.
+//! A statement that could not read its key may have inserted if the row's insert is concurrent with it, or
+//! hidden from it. Before protocol version 9, only the first statement of a node counts. If it finds a row that a
+//! concurrent expiry hides, it may have applied its assignments to that.
 
-use rumordb_types::{
-    Assignment, CommitId, DefaultColumns, NodeId, TableSchema, UpsertBranch, Value,
-};
+use rumordb_types::{Assignment, ColumnId, CommitId, NodeId, TableSchema, UpsertBranch, Value};
 
 use crate::operation::{Action, Provenance, Row};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_assigned_values};
@@ -70,10 +68,17 @@ impl UpsertHistory {
         let has_inserted = match branch {
             UpsertBranch::Insert => true,
             UpsertBranch::Update => false,
+            UpsertBranch::Unknown if commit.lists_unread_values() => {
+                state.has_concurrent_inserter(commit) || !state.hidden_writers.is_empty()
+            }
             UpsertBranch::Unknown => is_first_of_node && state.has_concurrent_inserter(commit),
         };
+        let is_listed = |column, value: &Value| {
+            !defaults.contains_column(column)
+                && (*value != Value::Null || commit.lists_unread_values())
+        };
         has_inserted
-            .then(|| find_discarded_values(schema, row, assignments, defaults, current_row))?
+            .then(|| find_discarded_values(schema, row, assignments, is_listed, current_row))?
     }
 }
 
@@ -109,12 +114,12 @@ fn build_assignment_conflict(schema: &TableSchema, action: &Action) -> ReplayCon
 }
 
 /// Returns the values of `row` that `current_row` lacks before and after `assignments`. An increment
-/// replaces the inserted value of its column, and neither NULL nor the value of a column in `defaults` is listed.
+/// replaces the inserted value of its column. The result has only the values that satisfy `is_listed`.
 fn find_discarded_values(
     schema: &TableSchema,
     row: &Row,
     assignments: &[Assignment],
-    defaults: &DefaultColumns,
+    is_listed: impl Fn(ColumnId, &Value) -> bool,
     current_row: &Row,
 ) -> Option<ReplayConflict> {
     let find_values = |(index, (inserted, current)): (usize, (&Value, &Value))| {
@@ -123,7 +128,7 @@ fn find_discarded_values(
             Some(assignment) => assignment.action.get_set_value()?,
             None => current,
         };
-        (!defaults.contains_column(column) && ![&Value::Null, current, winning].contains(&inserted))
+        (is_listed(column, inserted) && ![current, winning].contains(&inserted))
             .then(|| ((index, inserted.clone()), (index, winning.clone())))
     };
     let (lost, winning): (Vec<_>, Vec<_>) =

@@ -38,13 +38,12 @@ impl VoidReads {
 
 /// Returns the last void commit of each origin that `commit` has seen.
 ///
-/// The result is empty for a commit of release 0.1, whose conflicts must not change, and for the forwarded
-/// transactions of a store, which alone have an [`ExclusiveTable`]. A store resends its own void
-/// transactions, and its stamps name the values that those have hidden.
+/// The result is empty for a commit of release 0.1, and for a store's transaction that a node before protocol
+/// version 9 has committed, because their conflicts must not change. Only a store's has an [`ExclusiveTable`].
 pub(crate) fn list_seen_void_commits(seals: &Seals, commit: &CommitHeader) -> VersionVector {
     let CommitHeader { id, dependencies, .. } = commit;
     if dependencies.rule == ConflictRule::Version1
-        || dependencies.rule.has_field::<ExclusiveTable>()
+        || dependencies.rule.has_field::<ExclusiveTable>() && !commit.lists_unread_values()
     {
         return VersionVector::default();
     }

@@ -95,6 +95,20 @@ impl UpdateOrder {
         })
     }
 
+    /// Returns whether an update after `position` may both set a value and increment a column of `assignments`.
+    pub fn may_precede_conditional_assignment(
+        &self,
+        position: Position,
+        assignments: &[Assignment],
+    ) -> bool {
+        let position = Some(position.into());
+        self.columns.iter().any(|order| position < order.last_set)
+            && self.columns.iter().any(|order| {
+                position < order.last_increment
+                    && assignments.iter().any(|assignment| assignment.column == order.column)
+            })
+    }
+
     pub fn has_column(&self, column: ColumnId) -> bool {
         self.columns.iter().any(|order| order.column == column)
     }

@@ -30,7 +30,7 @@ pub(crate) use self::transition::Transition;
 use crate::expiry::KeyExpiries;
 use crate::keys::{KeyBatch, RowAddress, StoredOperation};
 use crate::operation::{Action, Position, Provenance, Row, measure_values};
-use crate::replay::{ConflictKind, KeyState, RowChange};
+use crate::replay::{ConflictKind, KeyState, RowChange, is_finite};
 use crate::replica::Table;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -123,7 +123,9 @@ impl KeySummary {
             state.find_late_row(table, &row).is_some()
                 || table.expiries.hides_upserted_row(schema, &row, provenance)
         });
-        let may_change_branch = state.may_change_upsert_branch(schema, provenance);
+        let may_lose_values = state.may_change_upsert_branch(schema, provenance)
+            || state.has_conditional_assignment(provenance)
+            || state.find_discarded_increments(schema, provenance).is_some();
         let kind = state.apply_operation(schema, provenance, row).map(|conflict| conflict.kind);
         match (provenance.action.get_assignments(), &state.row) {
             (Some(assignments), Some(row))
@@ -141,7 +143,7 @@ impl KeySummary {
         // A later insert can make a skipped write a conflict.
         let has_conflict = kind.is_some()
             || has_expiry_conflict
-            || may_change_branch
+            || may_lose_values
             || matches!(provenance.action, Action::Skip(_));
         self.record_effect(address, has_conflict);
         has_conflict
@@ -150,6 +152,14 @@ impl KeySummary {
     fn add_late_update(&mut self, table: &Table, operation: OperationReference) -> Option<()> {
         let (schema, OperationReference { provenance, position, .. }) = (&*table.schema, operation);
         let assignments = self.get_commutable_assignments(table, provenance)?;
+        let row = self.state.row.as_ref()?;
+        let may_be_discarded = |Assignment { column, action }: &Assignment| {
+            let value = schema.find_column_by_id(*column).map(|index| &row[index]);
+            action.is_increment() && !value.into_iter().chain([action.get_operand()]).all(is_finite)
+        };
+        let may_lose_values = assignments.iter().any(may_be_discarded)
+            || self.state.has_conditional_assignment(provenance)
+            || self.order.may_precede_conditional_assignment(position, assignments);
         let has_conflict = if self.order.follows_writes_of_columns(position, assignments) {
             let conflict = self.state.update_row(schema, &provenance.commit, assignments);
             if conflict.as_ref().is_some_and(|found| found.kind == ConflictKind::FailedIncrement) {
@@ -164,7 +174,9 @@ impl KeySummary {
             self.stored_row = None;
             has_overwrite
         };
-        let has_conflict = has_conflict || self.state.may_change_upsert_branch(schema, provenance);
+        let has_conflict = has_conflict
+            || may_lose_values
+            || self.state.may_change_upsert_branch(schema, provenance);
         self.record_effect(operation.address, has_conflict);
         // An expiry can erase this operation, so the flag of a conflict must be on the exact one.
         (!has_conflict || table.expiries.is_empty()).then_some(())

@@ -65,7 +65,12 @@ fn list_lost_values(cluster: &mut Cluster, commits: &VersionVector) -> BTreeSet<
     for partition in &view.get_layout_state().current.partitions {
         let storage = &cluster.get_process(partition.replicas[0]).unwrap().storage;
         storage
-            .visit_conflicts(partition.id, commits, &ConflictFilter::default(), &mut add_values)
+            .visit_conflicts(
+                partition.id,
+                (commits, &Default::default()),
+                &ConflictFilter::default(),
+                &mut add_values,
+            )
             .unwrap();
     }
     values

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rumordb_replication::service::convert_join_error;
 use rumordb_replication::{CompactCut, ReadDeadline, Replication};
 use rumordb_storage::{Conflict, ConflictFilter, ConflictValue, Storage, parse_conflict_id};
-use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, Value, VersionVector};
+use rumordb_types::{
+    OriginId, PartitionId, Seals, SqlError, SqlResult, SqlState, Value, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -40,6 +42,8 @@ pub(in crate::system) enum PageRequest {
     Continue(u128),
     /// Ends a search.
     Close(u128),
+    /// [`Self::Open`] with the seals of the cut, from protocol version 9 on.
+    OpenSealed(u128, PartitionId, CompactCut, Arc<Selection>, ReadDeadline, Vec<(OriginId, u64)>),
 }
 
 /// Some rows of one partition.
@@ -74,7 +78,9 @@ impl ConflictCursors {
         let build_ended_error =
             || SqlError::new(SqlState::DATA_UNAVAILABLE, "the replica has ended its search");
         let (id, search) = match request {
-            PageRequest::Open(id, ..) => (id, SharedSearch::default()),
+            PageRequest::Open(id, ..) | PageRequest::OpenSealed(id, ..) => {
+                (id, SharedSearch::default())
+            }
             PageRequest::Continue(id) => {
                 (id, self.0.lock().remove(&id).ok_or_else(build_ended_error)?.0)
             }
@@ -86,13 +92,23 @@ impl ConflictCursors {
         let expiry = tokio::spawn(remove_idle_search(Arc::downgrade(self), id));
         self.0.lock().insert(id, (search.clone(), AbortOnDropHandle::new(expiry)));
         let mut search = search.lock().await;
-        if let PageRequest::Open(_, partition, cut, selection, deadline) = request {
+        let seals = match &request {
+            PageRequest::OpenSealed(.., ends) => ends.iter().copied().collect(),
+            _ => replication.get_view().get_seals().clone(),
+        };
+        if let PageRequest::Open(_, partition, cut, selection, deadline)
+        | PageRequest::OpenSealed(_, partition, cut, selection, deadline, _) = request
+        {
             let cut = replication.expand_cut(&cut)?.vector;
             replication
                 .catch_up_to_cut(partition, &cut, deadline.limit_timeout(CUT_TIMEOUT))
                 .await?;
-            *search =
-                Some(Search::start(replication.get_storage().clone(), partition, cut, selection));
+            *search = Some(Search::start(
+                replication.get_storage().clone(),
+                partition,
+                (cut, seals),
+                selection,
+            ));
         }
         let page =
             timeout(PAGE_TIMEOUT, search.as_mut().ok_or_else(build_ended_error)?.receive_page());
@@ -115,7 +131,7 @@ impl Search {
     fn start(
         storage: Arc<Storage>,
         partition: PartitionId,
-        cut: VersionVector,
+        (cut, seals): (VersionVector, Seals),
         selection: Arc<Selection>,
     ) -> Self {
         let (sender, full_pages) = mpsc::channel(1);
@@ -130,7 +146,7 @@ impl Search {
                 ..ConflictFilter::default()
             };
             let (mut page, mut byte_count) = (Page::default(), 0);
-            storage.visit_conflicts(partition, &cut, &filter, |conflicts| {
+            storage.visit_conflicts(partition, (&cut, &seals), &filter, |conflicts| {
                 for conflict in conflicts {
                     byte_count += page.add_conflict(&conflict, &selection)?;
                     if byte_count >= PAGE_BYTE_COUNT {
@@ -195,7 +211,7 @@ impl Page {
 
 /// Returns the rows of `system.conflicts` that the local replica of `partition` reports.
 pub fn stream_local_conflicts(
-    storage: Arc<Storage>,
+    replication: &Replication,
     partition: PartitionId,
     cut: VersionVector,
 ) -> SqlResult<BoxStream<'static, SqlResult<RecordBatch>>> {
@@ -204,7 +220,8 @@ pub fn stream_local_conflicts(
         columns: (0..schema.fields().len()).collect(),
         required_values: Default::default(),
     };
-    let search = Search::start(storage, partition, cut, selection.into());
+    let (storage, seals) = (replication.get_storage(), replication.get_view().get_seals().clone());
+    let search = Search::start(storage.clone(), partition, (cut, seals), selection.into());
     let read_batch = |state: Option<(Search, SchemaRef)>| async {
         let Some((mut search, schema)) = state else { return Ok(None) };
         let page = search.receive_page().await?;

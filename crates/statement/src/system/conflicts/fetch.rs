@@ -101,7 +101,13 @@ impl PartitionReader {
                     let (_, id) = *self.search.insert((node, rand::random()));
                     let cut = replication.compact_cut(&read_plan.cut);
                     let selection = self.scan.selection.clone();
-                    PageRequest::Open(id, self.partition, cut, selection, read_plan.deadline)
+                    let (partition, deadline) = (self.partition, read_plan.deadline);
+                    if replication.get_network().is_version_common(9) {
+                        let seals = replication.get_view().get_seals().iter().collect();
+                        PageRequest::OpenSealed(id, partition, cut, selection, deadline, seals)
+                    } else {
+                        PageRequest::Open(id, partition, cut, selection, deadline)
+                    }
                 }
             };
             match fetch_conflict_page(replication, node, request).await {

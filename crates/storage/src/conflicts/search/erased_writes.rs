@@ -1,6 +1,6 @@
 //! Copies the lost writes that an [erasure](crate::erasure) would remove without a trace.
 //!
-//! A write that a deletion has seen disappears with its conflicts. An unseen one disappears too. If a
+//! A write that a deletion has seen disappears with its conflicts. An unseen or [hidden](crate::conflicts::hidden_values) one disappears too. If a
 //! listed conflict names it, a copy with only its own values first enters the archive. So an erasure
 //! lists no write that was no conflict, such as a resent insert, and hides none that was one.
 
@@ -51,6 +51,8 @@ struct NamedCommits {
     /// Those of the operations that have the conflicts.
     owners: BTreeSet<CommitId>,
     losers: BTreeSet<CommitId>,
+    /// The losers that a deletion has seen, but whose values it could not read.
+    hidden_losers: BTreeSet<CommitId>,
 }
 
 /// The search for the unseen writes of one table.
@@ -218,6 +220,7 @@ impl UnseenWrites<'_> {
             if provenance.action.is_deletion()
                 || !search.cut.contains_commit(provenance.commit.id)
                 || deletions.is_erased(index, provenance, position)
+                    && !named_commits[index].hidden_losers.contains(&provenance.commit.id)
             {
                 return Ok(());
             }
@@ -273,6 +276,8 @@ impl UnseenWrites<'_> {
             {
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + row_size)?;
                 let losers = found.losers.clone();
+                let mut hidden_losers = replays[index].state.hidden_writers.clone();
+                hidden_losers.retain(|_| found.kind == ConflictKind::ConcurrentDelete);
                 let Some(mut conflict) = search.build_conflict(&batch.keys[index], id, found)
                 else {
                     continue;
@@ -287,7 +292,7 @@ impl UnseenWrites<'_> {
                     }
                     _ => {
                         (conflict.lost_values, conflict.winning_values) = Default::default();
-                        named.push((conflict, (index, id.0, losers)));
+                        named.push((conflict, (index, id.0, losers, hidden_losers)));
                     }
                 }
             }
@@ -298,10 +303,11 @@ impl UnseenWrites<'_> {
         let listed = omit_conflicts(conflicts, self.deleted_conflicts)?;
         let listed_ids: BTreeSet<_> = listed.into_iter().map(|conflict| conflict.id).collect();
         let mut named_commits = vec![NamedCommits::default(); batch.keys.len()];
-        for (id, (index, owner, losers)) in ids.into_iter().zip(commits) {
+        for (id, (index, owner, losers, hidden_losers)) in ids.into_iter().zip(commits) {
             if listed_ids.contains(&id) {
                 named_commits[index].owners.insert(owner);
                 named_commits[index].losers.extend(losers);
+                named_commits[index].hidden_losers.extend(hidden_losers);
             }
         }
         Ok((named_commits, late_rows))
