@@ -69,7 +69,6 @@ def check_insert_after_a_void_deletion(start_cluster, is_disk_lost):
     assert_value_is_current_or_listed(reader, "items", "price", 1, 6)
 
 
-@pytest.mark.xfail(strict=True, reason="the earlier row counts as seen")
 def test_insert_after_a_void_deletion_is_kept_or_listed(start_cluster):
     """The INSERT is acknowledged by a connected node, and is on every replica."""
     check_insert_after_a_void_deletion(start_cluster, is_disk_lost=True)
@@ -123,7 +122,6 @@ def check_conflicts_at_a_replica_without_the_seal(start_cluster, has_disk_fault)
     assert fetch_rows_or_sqlstate(reader, query) in ([(key,) for key in range(1, 13)], "58R01")
 
 
-@pytest.mark.xfail(strict=True, reason="a replica answers before it has the seals of the cut")
 def test_conflicts_are_complete_while_a_replica_has_not_stored_a_seal(start_cluster):
     """This is the known issue of the row with two updates. Row 1 is only special because n1 lists its conflicts."""
     check_conflicts_at_a_replica_without_the_seal(start_cluster, has_disk_fault=True)
@@ -163,7 +161,6 @@ def check_vacuum_after_a_hidden_value(start_cluster, is_disk_lost):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the erasure counts the value as seen")
 def test_vacuum_keeps_the_conflict_of_a_value_that_a_void_commit_has_hidden(start_cluster):
     check_vacuum_after_a_hidden_value(start_cluster, is_disk_lost=True)
 
@@ -192,7 +189,6 @@ def check_increments_over_a_hidden_value(start_cluster, increment_count):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a key remembers two writers of each origin")
 def test_hidden_value_is_listed_after_two_increments_and_an_assignment(start_cluster):
     check_increments_over_a_hidden_value(start_cluster, increment_count=2)
 
@@ -219,7 +215,6 @@ def check_read_of_a_void_write(start_cluster, first_statement):
         )
 
 
-@pytest.mark.xfail(strict=True, reason="a write by key does not check the token")
 def test_query_after_a_write_by_key_reports_a_void_write_of_its_session(start_cluster):
     check_read_of_a_void_write(start_cluster, "UPDATE items SET price = price + 1 WHERE id = 1")
 

@@ -495,7 +495,4 @@ def test_value_that_a_void_commit_has_hidden_is_listed(start_cluster, case):
     wait_until(lambda: fetch_rows_or_sqlstate(reader, query) == [(1, 9), (3, 8), (4, 1)], 90)
     conflicts = """SELECT primary_key::jsonb ->> 'id', lost_values::jsonb ->> 'price'
         FROM system.conflicts ORDER BY 1"""
-    rows = fetch_rows(reader, conflicts)
-    if case != "control" and rows == [("2", "6"), ("3", "6")]:
-        pytest.xfail("known issue: the hidden value of a row with two updates can be missing")
-    assert rows == [("1", "6"), ("2", "6"), ("3", "6")]
+    assert fetch_rows(reader, conflicts) == [("1", "6"), ("2", "6"), ("3", "6")]

@@ -4,7 +4,6 @@ import os
 import signal
 import time
 
-import pytest
 from support.cluster import fetch_rows, start_small_cluster
 from support.connections import WAIT_UNTIL_VISIBLE, connect_with_token, fetch_rows_or_sqlstate
 from support.datasets import CREATE_ITEM_PRICES
@@ -47,7 +46,6 @@ def check_reads_of_an_idle_pool(start_cluster, is_paused):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="one late reply removes the node from the client's writers")
 def test_pool_reads_its_writes_after_a_short_pause_of_an_idle_node(start_cluster):
     """All nodes are up and connected during the 50 writes and reads."""
     check_reads_of_an_idle_pool(start_cluster, is_paused=True)
@@ -83,7 +81,6 @@ def check_write_order_of_deferred_clients(start_cluster, client_count):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the deferred origins are limited")
 def test_deferred_writes_of_many_clients_become_visible_in_order(start_cluster):
     check_write_order_of_deferred_clients(start_cluster, client_count=17)
 
@@ -115,7 +112,6 @@ def check_write_order_of_a_copy(start_cluster, is_in_transaction_block):
     assert fetch_rows(connect_with_token(cluster, 1), "TABLE steps ORDER BY step") == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the commit follows only the writes before its statement")
 def test_copy_follows_a_write_that_was_acknowledged_before_its_rows_were_sent(start_cluster):
     check_write_order_of_a_copy(start_cluster, is_in_transaction_block=False)
 

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from support.cluster import fetch_rows, fetch_value
 from support.large_writes import (
     is_refused,
@@ -29,7 +28,6 @@ def check_pool_after_foreign_token(start_cluster, has_foreign_token):
     assert fetch_rows(second_server, "SELECT id FROM orders") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the connection keeps the token")
 def test_ended_token_does_not_fail_the_other_clients_of_a_pool(start_cluster):
     check_pool_after_foreign_token(start_cluster, True)
 
@@ -52,7 +50,6 @@ def check_reads_after_reset(start_cluster, statement):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the connection does not return to its client")
 def test_connection_reads_its_clients_writes_after_a_reset_of_the_token(start_cluster):
     check_reads_after_reset(start_cluster, "RESET rumordb.session_token")
 

@@ -100,7 +100,6 @@ def check_dumps_after_disk_replacement(start_cluster, waits_until_ready):
         check_first_dump_has_all_orders(cluster, waits_until_ready)
 
 
-@pytest.mark.xfail(strict=True, reason="a catalog query does not fix the cut")
 def test_pg_dump_at_a_recovering_node_has_one_cut(start_cluster):
     check_dumps_after_disk_replacement(start_cluster, waits_until_ready=False)
 
@@ -157,7 +156,6 @@ def check_read_reports_a_void_commit(start_cluster, starts_with_update):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a write by key does not check the token")
 def test_read_after_an_update_reports_a_void_commit_of_its_token(start_cluster):
     check_read_reports_a_void_commit(start_cluster, starts_with_update=True)
 

@@ -112,7 +112,6 @@ def check_next_pool_client_is_independent(
 
 
 @pytest.mark.parametrize("pool_mode", ["session", "transaction"])
-@pytest.mark.xfail(strict=True, reason="the connection keeps the token")
 def test_token_does_not_fail_the_next_client_of_pgbouncer(
     start_cluster, start_pgbouncer, pool_mode
 ):

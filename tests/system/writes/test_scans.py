@@ -59,6 +59,57 @@ def list_lost_values_after_query(
     return fetch_lost_values(editor)
 
 
+@pytest.mark.parametrize(
+    "scan",
+    [
+        "SELECT *, (SELECT quantity FROM stock WHERE id = {}) FROM stock WHERE id = 2",
+        "SELECT quantity + 1 FROM stock WHERE id IN ({}, 7) AND random() < 2 LIMIT 5",
+        "SELECT quantity + 1 FROM stock WHERE id IN (SELECT id FROM orders WHERE order_id = {})",
+    ],
+    ids=["two_scans", "sample", "subquery"],
+)
+def test_scan_that_may_have_omitted_a_row_replaces_no_earlier_read(start_cluster, scan):
+    """Nothing shows whether it has returned the row, so a false conflict is preferred to a missing one."""
+    clients = connect_two_clients(start_cluster, STORE_STOCK_SETUP)
+    for row_id in [1, 2]:
+        statements = [scan.format(row_id)]
+        assert list_lost_values(clients, FIRST_READS["lookup"], statements) == LOST_UPDATE
+
+
+SOURCE_QUERIES = {
+    "lookup": "SELECT * FROM stock WHERE id = 1",
+    "keyed_scan": "SELECT * FROM stock WHERE name = 'item1'",
+    "full_scan": "SELECT quantity FROM stock",
+}
+OTHER_STATEMENTS = {
+    "write_and_query": [
+        "SELECT * FROM stock WHERE id = 2",
+        "UPDATE stock SET quantity = 9 WHERE id = 2",
+        "SELECT * FROM stock WHERE id = 3",
+    ],
+    "other_column": ["UPDATE stock SET reserved = 1 WHERE id = 1", "TABLE orders"],
+    "own_increment": ["UPDATE stock SET reserved = reserved + 1 WHERE id = 1", "TABLE orders"],
+    "lookups": [f"SELECT * FROM stock WHERE id = {key}" for key in range(2, 1300)],
+    "scans": ["SELECT * FROM stock WHERE name = 'item2'"] * 70,
+}
+
+
+@pytest.mark.parametrize("statements", OTHER_STATEMENTS.values(), ids=OTHER_STATEMENTS)
+@pytest.mark.parametrize("query", SOURCE_QUERIES.values(), ids=SOURCE_QUERIES)
+def test_no_limit_of_read_tracking_hides_a_lost_update(start_cluster, query, statements):
+    assert list_lost_values_after_query(start_cluster, statements, query) == LOST_UPDATE
+
+
+@pytest.mark.parametrize("query", SOURCE_QUERIES.values(), ids=SOURCE_QUERIES)
+def test_own_writes_long_after_a_query_are_no_conflicts(start_cluster, query):
+    editor, _ = connect_two_clients(start_cluster, NAMED_STOCK_SETUP)
+    editor.execute(query)
+    for value in ["quantity + 1", "7", "8", "quantity * 2", "quantity - 1", "9"]:
+        editor.execute(f"UPDATE stock SET quantity = {value} WHERE id = 1")
+        editor.execute("TABLE orders")
+    assert fetch_lost_values(editor) == []
+
+
 @pytest.mark.parametrize("table_count", [32, 24], ids=["many_tables", "control"])
 def test_lost_update_is_listed_after_earlier_scans_of_many_tables(start_cluster, table_count):
     """The lost update follows its query after four other queries."""
@@ -106,7 +157,6 @@ def test_scan_after_a_write_of_its_transaction_replaces_only_the_reads_of_its_ro
 def test_read_of_the_current_value_replaces_an_earlier_read(start_cluster, first_read):
     clients = connect_two_clients(start_cluster, STORE_STOCK_SETUP)
     for statements in [
-        ["SELECT *, (SELECT quantity FROM stock WHERE id = 1) FROM stock WHERE id = 2"],
         ["SELECT stock.* FROM stock, generate_series(1, 2000)"],
         [SCANS[0].format(1), *[SCANS[0].format(2)] * 70],
     ]:
@@ -123,7 +173,7 @@ def test_lost_update_is_listed_after_a_scan_of_values_of_other_rows(start_cluste
 # Each returns the row whose id is the parameter, without its key or among over 1,024 rows.
 CONDITIONAL_SCANS = [
     "SELECT quantity FROM stock WHERE id = {}",
-    "SELECT quantity + 1 FROM stock s WHERE coalesce(s.id, 0) IN ({}, 7) AND random() < 2 LIMIT 5",
+    "SELECT quantity + 1 FROM stock s WHERE coalesce(s.id, 0) IN ({}, 7)",
     "SELECT units FROM levels WHERE upper(store) || item_id = 'A{}'",
     "SELECT quantity FROM orders JOIN stock USING (id) WHERE stock.id = {} AND order_id > 0",
     "SELECT (SELECT quantity FROM stock WHERE id = {})",
@@ -177,18 +227,15 @@ def test_scan_of_an_own_increment_replaces_an_earlier_read(start_cluster):
 
 
 @pytest.mark.parametrize(
-    ("columns", "row_count", "expected"),
-    [("quantity + 1", 1, []), ("stock.*", 2000, []), ("quantity", 1, LOST_UPDATE)],
+    ("columns", "row_count"),
+    [("quantity + 1", 1), ("stock.*", 2000), ("quantity", 1)],
     ids=["expression", "many_rows", "control"],
 )
-def test_scan_with_a_limit_hides_a_lost_update_only_outside_a_transaction(
-    start_cluster, columns, row_count, expected
-):
-    """A scan selects all rows unless its result has at most 1,024 rows, with stored values."""
+def test_scan_with_a_limit_hides_no_lost_update(start_cluster, columns, row_count):
     clients = connect_two_clients(start_cluster, STORE_STOCK_SETUP)
     source = "stock, generate_series(1, 2000)"
     scan = f"SELECT {columns} FROM {source} ORDER BY id DESC LIMIT {row_count}"
-    assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == expected
+    assert list_lost_values(clients, FIRST_READS["lookup"], [scan]) == LOST_UPDATE
     assert fetch_value(clients[0], f"SELECT quantity FROM stock WHERE {FIRST_ROW}") == 9
     assert list_lost_values(clients, f"BEGIN; {FIRST_READS['lookup']}", [scan]) == LOST_UPDATE
 

@@ -24,7 +24,7 @@ def format_upsert(values, assignments=INCREMENT):
     [
         (CREATE_VISITORS, "'b'", (1, "a", 2), [("skipped_insert", {"label": "b"})]),
         (CREATE_VISITORS, "'a'", (1, "a", 2), []),
-        (CREATE_VISITORS, "NULL", (1, "a", 2), []),
+        (CREATE_VISITORS, "NULL", (1, "a", 2), [("skipped_insert", {"label": None})]),
         (VISITORS_SETUP, "'b'", (1, "old", 102), []),
     ],
     ids=["different_value", "equal_value", "null", "existing_row"],
@@ -157,10 +157,14 @@ def test_transaction_recreates_and_updates_a_row_after_a_scan_shows_its_deletion
 
 @pytest.mark.parametrize(
     ("label", "expected_conflicts"),
-    [("NULL", []), ("DEFAULT", []), ("'b'", [("skipped_insert", {"label": "b"})])],
+    [
+        ("NULL", [("skipped_insert", {"label": None})]),
+        ("DEFAULT", []),
+        ("'b'", [("skipped_insert", {"label": "b"})]),
+    ],
     ids=["null", "default", "control"],
 )
-def test_upsert_lists_its_discarded_values_except_nulls_and_defaults(
+def test_upsert_lists_its_discarded_values_except_defaults(
     start_cluster, label, expected_conflicts
 ):
     setup = "CREATE TABLE visitors (id int PRIMARY KEY, label text DEFAULT 'guest', visits int)"
@@ -172,7 +176,7 @@ def test_upsert_lists_its_discarded_values_except_nulls_and_defaults(
     )
 
 
-def test_first_unread_upsert_of_a_node_is_listed_and_all_increments_count(start_cluster):
+def test_each_unread_upsert_is_listed_and_all_increments_count(start_cluster):
     """The isolated node has no replica of some keys, and neither of its clients has seen the other."""
     cluster = start_cluster(node_count=6, memory_mib=256)
     cluster.run_statements(CREATE_VISITORS)
@@ -190,7 +194,7 @@ def test_first_unread_upsert_of_a_node_is_listed_and_all_increments_count(start_
     assert fetch_rows(other, "SELECT label, visits, count(*) FROM visitors GROUP BY 1, 2") == [
         ("other", 3, 20)
     ]
-    expected = [("skipped_insert", {"label": "first"})]
+    expected = [("skipped_insert", {"label": label}) for label in ("first", "second")]
     assert fetch_lost_values(other) == sorted(expected * 20, key=str)
 
 

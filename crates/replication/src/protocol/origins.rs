@@ -17,12 +17,14 @@
 //! A small commit without slow dependencies always enters the *main origin*, which takes no others. If no
 //! origin admits one of the others, it enters the *overflow origin*, which is exempt from the rule.
 //! DDL never does, because other clients' writes depend on it. The node replaces its origins instead.
+//! Nor does a commit that is deferred or follows a deferred one, because the token of the next commit would let
+//! another client read it too early. It takes an *extra origin*, of which the pool opens as many as it needs.
 //!
 //! Once commits that were readable have no reachable replica, the origins may have inherited them. So
 //! the node replaces all origins, and the sessions that have not read those commits stay independent of them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use rumordb_types::{ClientId, CommitId, HybridTimestamp, OriginId, Seals, VersionVector};
@@ -35,7 +37,7 @@ use crate::batch::{Batch, PreparedCommit};
 const ORIGIN_COUNT: u8 = 64;
 const MAIN_INDEX: usize = 0;
 const OVERFLOW_INDEX: usize = ORIGIN_COUNT as usize - 1;
-/// Further clients with deferred commits share these origins, and leave the others free.
+/// Further clients with deferred commits take extra origins, and leave the others free.
 const MAX_DEFERRED_ORIGIN_COUNT: usize = 16;
 
 pub(super) struct OriginPool {
@@ -68,6 +70,7 @@ struct OpenOrigin {
 struct DependencyClassifier {
     /// Identifies the origins of the pool, by its node and boot id.
     main_origin: OriginId,
+    extra_origins: BTreeSet<OriginId>,
     stable: VersionVector,
     seals: Seals,
     /// The commits of the pool that exceed its lane's window, until they are stable.
@@ -110,17 +113,18 @@ impl OriginPool {
 
     fn open_slots(context: &mut Context, lane: Lane, first_slot: u8) -> Self {
         let boot_id = context.generate_id();
-        let open_origin = |slot| {
-            let id = lane.build_origin(context.node, boot_id, slot);
-            context.open_origins.insert(id);
-            let (sequence, closure, slow_dependencies, commits, requests) = Default::default();
-            OpenOrigin { id, sequence, closure, slow_dependencies, commits, requests }
-        };
+        let open_origin = |slot| OpenOrigin::new(context, lane, boot_id, slot);
         let origins: Vec<_> = (first_slot..first_slot + ORIGIN_COUNT).map(open_origin).collect();
-        let (main_origin, (stable, seals, large_commits, deferred_commits)) =
+        let (main_origin, (extra_origins, stable, seals, large_commits, deferred_commits)) =
             (origins[MAIN_INDEX].id, Default::default());
-        let classifier =
-            DependencyClassifier { main_origin, stable, seals, large_commits, deferred_commits };
+        let classifier = DependencyClassifier {
+            main_origin,
+            extra_origins,
+            stable,
+            seals,
+            large_commits,
+            deferred_commits,
+        };
         Self { origins, classifier, batches: Vec::new() }
     }
 
@@ -166,6 +170,7 @@ impl OriginPool {
     /// Gives `commit` the next sequence of an origin that admits it.
     pub fn add_commit(
         &mut self,
+        context: &mut Context,
         request: Requester,
         timestamp: HybridTimestamp,
         mut commit: PreparedCommit,
@@ -181,8 +186,24 @@ impl OriginPool {
         }
         let mut slow_dependencies = self.classifier.list_slow_dependencies(&commit.token.vector);
         let is_large = commit.is_large();
-        let index =
-            deferred_index.unwrap_or_else(|| self.choose_origin(&commit, &slow_dependencies));
+        let index = deferred_index.unwrap_or_else(|| {
+            let index = self.choose_origin(&commit, &slow_dependencies);
+            let needs_extra_origin = match deferred_client {
+                Some(_) if self.classifier.deferred_commits.len() >= MAX_DEFERRED_ORIGIN_COUNT => {
+                    true
+                }
+                Some(_) => index == OVERFLOW_INDEX,
+                None => {
+                    index == OVERFLOW_INDEX
+                        && self
+                            .classifier
+                            .list_deferred_commits(&commit.token.vector)
+                            .next()
+                            .is_some()
+                }
+            };
+            if needs_extra_origin { self.choose_extra_origin(context, &commit) } else { index }
+        });
         slow_dependencies.retain(|&dependency| !self.origins[index].contains_commit(dependency));
         // The commits of a batch share one closure, so the earlier ones would inherit from this one.
         if is_large || !slow_dependencies.is_empty() {
@@ -223,19 +244,14 @@ impl OriginPool {
         origin.requests.push(request);
     }
 
-    /// Returns the index of an origin whose deferred commits begin with one of `client`, or that it must share.
+    /// Returns the index of an origin whose deferred commits begin with one of `client`.
     fn find_deferred_origin(&self, client: ClientId) -> Option<usize> {
-        let origins = self.classifier.deferred_commits.iter();
-        let shared_origin = (origins.len() >= MAX_DEFERRED_ORIGIN_COUNT)
-            .then(|| origins.clone().nth(client.0 as usize % MAX_DEFERRED_ORIGIN_COUNT));
-        let own_origin = origins.clone().find(|(_, (_, first_client))| *first_client == client);
-        let (&id, _) = own_origin.or(shared_origin.flatten())?;
+        let mut origins = self.classifier.deferred_commits.iter();
+        let (&id, _) = origins.find(|(_, (_, first_client))| *first_client == client)?;
         self.origins.iter().position(|origin| origin.id == id)
     }
 
-    /// Returns the index of an origin whose slow dependencies are all in the token of `commit`, which
-    /// has `slow_dependencies`. It prefers the one with the most, which leaves the others to the sessions
-    /// that lack those.
+    /// Returns the index of a regular origin that admits `commit`, whose token has `slow_dependencies`.
     fn choose_origin(&self, commit: &PreparedCommit, slow_dependencies: &[CommitId]) -> usize {
         if !commit.is_large()
             && commit.get_deferred_client().is_none()
@@ -243,14 +259,39 @@ impl OriginPool {
         {
             return MAIN_INDEX;
         }
+        self.find_admitting_origin(MAIN_INDEX + 1..OVERFLOW_INDEX, commit).unwrap_or(OVERFLOW_INDEX)
+    }
+
+    /// Returns the index of an extra origin that admits `commit`, and opens one if there is none.
+    fn choose_extra_origin(&mut self, context: &mut Context, commit: &PreparedCommit) -> usize {
+        let indices = OVERFLOW_INDEX + 1..self.origins.len();
+        self.find_admitting_origin(indices.clone(), commit).unwrap_or_else(|| {
+            // It takes the slot of a regular origin of the previous pool, and never that of a main origin.
+            let main_origin = self.classifier.main_origin;
+            let offset = 1 + (indices.len() % OVERFLOW_INDEX) as u8;
+            let slot = ((main_origin.get_index() / 2) ^ ORIGIN_COUNT) + offset;
+            let boot_id = context.generate_id();
+            let origin = OpenOrigin::new(context, Lane::of_origin(main_origin), boot_id, slot);
+            self.classifier.extra_origins.insert(origin.id);
+            self.origins.push(origin);
+            indices.end
+        })
+    }
+
+    /// Returns one of `indices` whose origin has only slow dependencies that are in the token of `commit`. It
+    /// prefers the one with the most, which leaves the others to the sessions that lack those.
+    fn find_admitting_origin(
+        &self,
+        indices: Range<usize>,
+        commit: &PreparedCommit,
+    ) -> Option<usize> {
         let token = &commit.token.vector;
         let get_dependencies = |index: usize| &self.origins[index].slow_dependencies;
-        (MAIN_INDEX + 1..OVERFLOW_INDEX)
+        indices
             .filter(|&index| {
                 get_dependencies(index).iter().all(|&commit| token.contains_commit(commit))
             })
             .min_by_key(|&index| std::cmp::Reverse(get_dependencies(index).len()))
-            .unwrap_or(OVERFLOW_INDEX)
     }
 
     /// Returns the commits added since the last call, as batches in the order of their sequences.
@@ -282,6 +323,13 @@ impl OriginPool {
 }
 
 impl OpenOrigin {
+    fn new(context: &mut Context, lane: Lane, boot_id: u64, slot: u8) -> Self {
+        let id = lane.build_origin(context.node, boot_id, slot);
+        context.open_origins.insert(id);
+        let (sequence, closure, slow_dependencies, commits, requests) = Default::default();
+        Self { id, sequence, closure, slow_dependencies, commits, requests }
+    }
+
     /// Returns the commits that the commit after `sequence` inherits.
     fn build_inherited_vector(&self, sequence: u64) -> VersionVector {
         let mut inherited = VersionVector::clone(&self.closure);
@@ -298,7 +346,7 @@ impl OpenOrigin {
 impl DependencyClassifier {
     fn is_in_pool(&self, origin: OriginId) -> bool {
         let get_boot = |origin: OriginId| (origin.get_node(), origin.get_boot_id());
-        get_boot(origin) == get_boot(self.main_origin)
+        get_boot(origin) == get_boot(self.main_origin) || self.extra_origins.contains(&origin)
     }
 
     /// Returns whether nothing can wait for `commit` any longer.

@@ -189,7 +189,7 @@ impl Writer {
             *last_timestamp = timestamp;
             let void_commit = commit.remove_void_dependencies(view.get_seals());
             self.origins.reserve_ddl_origin(context, view, &commit);
-            self.origins.add_commit(Requester { id, void_commit }, timestamp, commit);
+            self.origins.add_commit(context, Requester { id, void_commit }, timestamp, commit);
         }
         for (batch, requests) in self.origins.take_batches() {
             write_batch(context, self.lane, &batch);

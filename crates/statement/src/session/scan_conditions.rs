@@ -8,7 +8,7 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
@@ -78,6 +78,12 @@ impl RowCondition for ScanCondition {
         let values = predicate.as_ref()?.evaluate(&batch).ok()?.into_array(rows.len()).ok()?;
         Some(values.as_boolean_opt()?.iter().map(|value| value == Some(true)).collect())
     }
+}
+
+/// Returns whether a [`ScanCondition`] of `table` has the whole predicate of `filter`.
+pub(super) fn has_only_row_conditions(filter: &Filter, table: TableId) -> bool {
+    measure_row_expression(&filter.predicate, MAX_CONDITION_BYTE_COUNT).is_some()
+        && resolve_columns(&filter.predicate, &filter.input, table).is_some()
 }
 
 /// Returns the size of `expression`, unless that exceeds `max_byte_count` or it reads more than one row.

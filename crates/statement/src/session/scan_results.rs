@@ -13,7 +13,7 @@ use rumordb_query::find_table_schema;
 use rumordb_transaction::{Access, ScannedKeys};
 use rumordb_types::{TableId, TableSchema};
 
-use super::scan_conditions::ScanCondition;
+use super::scan_conditions::{ScanCondition, has_only_row_conditions};
 use super::{BatchStream, Session};
 use crate::plan::query::BoundQuery;
 
@@ -58,16 +58,23 @@ fn classify_plan(plan: &LogicalPlan) -> Access {
     Access::Aggregation
 }
 
-/// Returns an empty set, if `plan` scans the table of `schema` once and its result or its condition
-/// can show that it omits a row.
+/// Returns an empty set, if `plan` may omit rows of the table of `schema`, or names those that it returns.
 fn match_scanned_keys(
     state: &Arc<SessionState>,
     plan: &LogicalPlan,
     schema: &Arc<TableSchema>,
 ) -> Option<Arc<ScannedKeys>> {
+    let is_selective = |node: &LogicalPlan| {
+        Ok(match node {
+            LogicalPlan::Filter(filter) => !has_only_row_conditions(filter, schema.id),
+            LogicalPlan::Join(join) => !join.on.is_empty() || join.filter.is_some(),
+            _ => matches!(node, LogicalPlan::Limit(_)),
+        })
+    };
     if count_scans(plan, schema.id) != 1 {
-        return None;
+        return ScannedKeys::new(schema.clone(), Vec::new(), None, may_omit_rows(plan));
     }
+    let may_omit_others = plan.exists(is_selective).unwrap_or(true);
     let find_column = |index| {
         let (table, column) = find_source_column(plan, index)?;
         (table == schema.id).then_some((column, index))
@@ -80,7 +87,12 @@ fn match_scanned_keys(
         false => Vec::new(),
     };
     let condition = ScanCondition::match_plan(state, plan, schema.id);
-    ScannedKeys::new(schema.clone(), columns, condition.map(|found| Box::new(found) as _))
+    ScannedKeys::new(
+        schema.clone(),
+        columns,
+        condition.map(|found| Box::new(found) as _),
+        may_omit_others,
+    )
 }
 
 fn may_omit_rows(plan: &LogicalPlan) -> bool {

@@ -4,21 +4,23 @@
 //! concurrent insert precedes it, the replay applies only its assignments. A statement that has found a
 //! row has applied its assignments. If that row is concurrently removed, the replay only inserts.
 //!
-//! A statement that could not read its key may have inserted if the row's insert is concurrent with it, or
-//! hidden from it. Before protocol version 9, only the first statement of a node counts. If it finds a row that a
+//! A statement that could not read its key may have inserted if the row's insert is concurrent with it and it has
+//! seen no other upsert, or if the row is hidden from it.
+//! Before protocol version 9, only the first statement of a node counts. If it finds a row that a
 //! concurrent expiry hides, it may have applied its assignments to that.
 
-use rumordb_types::{Assignment, ColumnId, CommitId, NodeId, TableSchema, UpsertBranch, Value};
+use rumordb_types::{Assignment, ColumnId, CommitId, TableSchema, UpsertBranch, Value};
 
 use crate::operation::{Action, Provenance, Row};
 use crate::replay::{ConflictKind, KeyState, ReplayConflict, list_assigned_values};
 use crate::replica::Table;
 
-/// The nodes that have upserted one key since `inserter` has inserted its row.
+/// The commits that have upserted one key since `inserter` has inserted its row.
 #[derive(Default)]
 pub(super) struct UpsertHistory {
     inserter: Option<CommitId>,
-    nodes: Vec<NodeId>,
+    /// The first such commit of each origin.
+    commits: Vec<CommitId>,
     /// The last row of the key, if that has expired.
     expired_row: Option<Row>,
 }
@@ -60,16 +62,22 @@ impl UpsertHistory {
             return is_lost.then(|| build_assignment_conflict(schema, action));
         };
         if self.inserter.replace(inserter) != Some(inserter) {
-            self.nodes.clear();
+            self.commits.clear();
         }
         let node = commit.id.origin.get_node();
-        let is_first_of_node = node != inserter.origin.get_node() && !self.nodes.contains(&node);
-        self.nodes.extend(is_first_of_node.then_some(node));
+        let is_first_of_node = node != inserter.origin.get_node()
+            && self.commits.iter().all(|other| other.origin.get_node() != node);
+        // After an upsert, the key has a row in every cut.
+        let follows_upsert = self.commits.iter().any(|&other| commit.has_seen(other));
+        if self.commits.iter().all(|other| other.origin != commit.id.origin) {
+            self.commits.push(commit.id);
+        }
         let has_inserted = match branch {
             UpsertBranch::Insert => true,
             UpsertBranch::Update => false,
             UpsertBranch::Unknown if commit.lists_unread_values() => {
-                state.has_concurrent_inserter(commit) || !state.hidden_writers.is_empty()
+                !follows_upsert && state.has_concurrent_inserter(commit)
+                    || !state.hidden_writers.is_empty()
             }
             UpsertBranch::Unknown => is_first_of_node && state.has_concurrent_inserter(commit),
         };

@@ -1,5 +1,6 @@
 //! Tests of storage through its public interface.
 
+mod acknowledged_values;
 mod catalog;
 mod catalog_versions;
 mod conflict_rule;

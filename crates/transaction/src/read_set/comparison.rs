@@ -52,6 +52,7 @@ impl Selections {
     ) -> Option<VersionVector> {
         let selections = self.list_selections(mutations);
         if let [selection] = &selections[..]
+            && self.is_recent(selection)
             && !self.has_seen_later_writes(mutations)
         {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));

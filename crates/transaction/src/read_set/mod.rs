@@ -1,12 +1,14 @@
 //! Tracks what a session has shown to its client, so that a later write of it can be a conflict.
 //!
 //! `selections` remembers queries, with the keys in their results (`scanned_keys`, `omitted_rows`) and the
-//! session's commits since (`own_writes`). `returned_rows` remembers the values of `RETURNING` clauses.
+//! session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`).
+//! `returned_rows` remembers the values of `RETURNING` clauses.
 //! A commit compares what it overwrites with those (`comparison`), and names each value that another
 //! session has changed in between (`earlier_reads`).
 
 mod comparison;
 mod earlier_reads;
+mod evicted_reads;
 mod omitted_rows;
 mod operations;
 mod own_writes;
@@ -123,6 +125,7 @@ impl ReadSet {
             self.returned_rows.record_query(id, &access);
         }
         selections.add_reselected_rows(self.last_commit);
+        selections.writes.record_commit_id(self.last_commit);
         // A query of a row that its transaction has inserted reads no cut.
         if let Access::Lookup(key_hash) = access
             && writes.get_mutation_count() > 0
@@ -164,6 +167,7 @@ impl ReadSet {
         self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
+            self.selections.remove_outdated_writes(mutations);
             let check = self.selections.check_selected_values(
                 reader,
                 (cut, token),
@@ -175,6 +179,7 @@ impl ReadSet {
         }
         self.selections.add_deferred_queries();
         if self.selections.remove_old_selections() {
+            self.selections.remove_outdated_writes(mutations);
             self.selections.writes.record_commit(mutations, &sources, self.selections.now);
         }
         if !self.selections.trailing_rows.is_empty() {

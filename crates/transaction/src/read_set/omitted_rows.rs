@@ -17,6 +17,7 @@ impl Selections {
         self.selections.contains_key(&(table, Some(key_hash)))
             || self.selections.get(&(table, None)).is_some_and(|scan| !scan.is_aggregated)
             || self.earlier_rows.contains_key(&row)
+            || self.evicted_reads.find_selection(row).is_some()
     }
 }
 
@@ -36,7 +37,11 @@ impl ReadSet {
             .unique_by(|keys| Arc::as_ptr(keys).addr())
             .cloned()
             .collect_vec();
-        let has_several_scans = scans.len() > 1;
+        // A recent scan is also the source of the rows that it has omitted, unless they have another.
+        let has_several_scans = scans.len() > 1
+            || keyed_scans
+                .iter()
+                .any(|(table, _, scan)| *table == schema.id && !self.selections.is_recent(scan));
         scans.retain(|keys| keys.needs_rows() && keys.schema == *schema);
         if scans.is_empty() {
             return;

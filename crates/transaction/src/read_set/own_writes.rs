@@ -24,8 +24,12 @@ const MAX_COMPUTED_VALUE_BYTES: usize = 256;
 /// What a session has committed since its queries.
 #[derive(Default)]
 pub(super) struct OwnWrites {
-    /// The time of the first write.
+    /// The time of the first write since the last call of [`Self::end_run`].
     pub start_time: Option<Duration>,
+    /// The rows that were written since then.
+    recent_rows: Vec<RowId>,
+    /// The last write of each row. It outlasts the row's other entries.
+    pub last_writes: HashMap<RowId, LastWrite>,
     /// The written columns of each row. `None` stands for all.
     pub rows: HashMap<RowId, Vec<Option<ColumnId>>>,
     /// The sums of the exact increments, after which the session still does not know the value.
@@ -48,6 +52,16 @@ pub(super) struct OwnWrites {
     pub is_last_commit_unlisted: bool,
     /// The first run of consecutive commits in each origin.
     pub sequences: HashMap<OriginId, RangeInclusive<u64>>,
+}
+
+/// When a session has last written a row.
+#[derive(Default)]
+pub(super) struct LastWrite {
+    pub time: Duration,
+    /// Whether it has set a value, and so knows more of the row than its earlier queries have shown.
+    pub has_overwrite: bool,
+    /// The columns with entries in [`OwnWrites`].
+    columns: Vec<ColumnId>,
 }
 
 /// What the values of a commit were computed from.
@@ -73,7 +87,7 @@ impl OwnWrites {
                 {
                     operations
                         .iter()
-                        .for_each(|operation| self.add_row(schema, operation, sources));
+                        .for_each(|operation| self.add_row(schema, operation, sources, now));
                 }
                 _ => {
                     self.unlisted_tables.insert(schema.id);
@@ -81,22 +95,55 @@ impl OwnWrites {
                 }
             }
         }
-        if !self.rows.is_empty() || !self.unlisted_tables.is_empty() {
+        if !self.recent_rows.is_empty() || !self.unlisted_tables.is_empty() {
             self.start_time.get_or_insert(now);
         }
     }
 
-    fn add_row(&mut self, schema: &TableSchema, operation: &Operation, sources: &ValueSources) {
+    /// Discards what only applies to the queries so far. Returns the rows that were written since the last call.
+    pub(super) fn end_run(&mut self) -> Vec<RowId> {
+        (self.start_time, self.is_last_commit_unlisted) = (None, false);
+        (self.unlisted_tables, self.unlisted_commits, self.sequences) = Default::default();
+        std::mem::take(&mut self.recent_rows)
+    }
+
+    /// Forgets what the session has written to `row`, except for the time.
+    pub(super) fn remove_values(&mut self, row: RowId) {
+        self.rows.remove(&row);
+        self.computed_assignments.remove(&row);
+        let last_write = self.last_writes.get_mut(&row);
+        for column in last_write.map(|write| std::mem::take(&mut write.columns)).unwrap_or_default()
+        {
+            self.amounts.remove(&(row, column));
+            self.last_increments.remove(&(row, column));
+            self.last_computations.remove(&(row, column));
+        }
+    }
+
+    fn add_row(
+        &mut self,
+        schema: &TableSchema,
+        operation: &Operation,
+        sources: &ValueSources,
+        now: Duration,
+    ) {
         if matches!(operation, Operation::Skip { .. }) {
             return;
         }
         let row = identify_row(schema, operation);
         let is_computed = sources.recomputed_tables.contains(&schema.id);
         let columns = self.rows.entry(row).or_default();
+        let last_write = self.last_writes.entry(row).or_default();
+        if last_write.time < self.start_time.unwrap_or(now) || self.recent_rows.is_empty() {
+            self.recent_rows.push(row);
+        }
         match operation {
             _ if inserts_row(operation) => columns.push(None),
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
                 for assignment @ Assignment { column, action } in assignments {
+                    if !last_write.columns.contains(column) {
+                        last_write.columns.push(*column);
+                    }
                     *self.pending_increments.entry((row, *column)).or_insert(true) &=
                         action.is_increment();
                     match action.get_exact_amount() {
@@ -134,6 +181,7 @@ impl OwnWrites {
         }
         columns.sort_unstable();
         columns.dedup();
+        (last_write.time, last_write.has_overwrite) = (now, !columns.is_empty());
     }
 
     /// Returns `cut` with the runs of commits that directly follow it.

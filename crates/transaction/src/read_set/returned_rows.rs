@@ -134,6 +134,7 @@ impl ReturnedRows {
             _ if self.rows.is_empty() => {}
             Access::Lookup(key_hash) => drop(self.rows.remove(&(table, *key_hash))),
             Access::Scan => self.rows.retain(|row, _| row.0 != table),
+            Access::KeyedScan(keys) if !keys.is_exact() => {}
             Access::KeyedScan(keys) => {
                 self.scans.push_back((table, keys.clone(), self.commit_count));
                 if self.scans.len() > MAX_SCAN_COUNT {

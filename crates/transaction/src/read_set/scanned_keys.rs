@@ -17,7 +17,7 @@ use rumordb_types::{TableSchema, VersionVector};
 
 use crate::Row;
 
-/// A scan with more rows counts for all rows that satisfy its condition.
+/// A scan with more rows may have returned all rows that satisfy its condition.
 pub(super) const MAX_KEY_COUNT: usize = 1024;
 
 /// A condition that each row in the result of a scan has satisfied.
@@ -36,6 +36,8 @@ pub struct ScannedKeys {
     /// The hashes of those columns. `None` stands for all.
     hashes: Mutex<Option<HashSet<u64>>>,
     condition: Option<Box<dyn RowCondition>>,
+    /// Whether a limit or a join can omit rows that satisfy `condition`.
+    may_omit_others: bool,
     /// The cut of the scan, once it has started. Unset if its transaction has written the table before,
     /// because the scanned rows can then differ from the stored ones.
     pub(super) cut: OnceLock<VersionVector>,
@@ -44,22 +46,24 @@ pub struct ScannedKeys {
 }
 
 impl ScannedKeys {
-    /// Returns an empty set, if `columns` or `condition` can show that the scan omits a row. Each of
+    /// Returns an empty set, if `columns` or `condition` can show that the scan omits a row, or if it `may_omit_others`. Each of
     /// `columns` is an index in `schema` and one in the result. If they are the primary key, they must
     /// be in its order.
     pub fn new(
         schema: Arc<TableSchema>,
         columns: Vec<(usize, usize)>,
         condition: Option<Box<dyn RowCondition>>,
+        may_omit_others: bool,
     ) -> Option<Arc<Self>> {
         let (table_columns, result_columns): (Vec<_>, _) = columns.into_iter().unzip();
-        (!table_columns.is_empty() || condition.is_some()).then(|| {
+        (!table_columns.is_empty() || condition.is_some() || may_omit_others).then(|| {
             Arc::new(Self {
                 schema,
                 result_columns,
                 hashes: Mutex::new((!table_columns.is_empty()).then(HashSet::new)),
                 table_columns,
                 condition,
+                may_omit_others,
                 cut: OnceLock::new(),
                 excluded_keys: Mutex::default(),
             })
@@ -94,6 +98,18 @@ impl ScannedKeys {
             }
             _ => !self.excluded_keys.lock().contains(&key_hash),
         }
+    }
+
+    /// Returns whether the result has shown each row for which [`Self::may_contain_key`] holds.
+    pub(super) fn is_exact(&self) -> bool {
+        !self.may_omit_others || self.hashes.lock().is_some()
+    }
+
+    /// Returns the key hashes of the result, if they are known.
+    pub(super) fn list_key_hashes(&self) -> Option<Vec<u64>> {
+        let hashes = self.hashes.lock();
+        let hashes = hashes.as_ref().filter(|_| self.table_columns == self.schema.primary_key)?;
+        Some(hashes.iter().copied().collect())
     }
 
     /// Returns whether only the values of a row can show that the result omits it.

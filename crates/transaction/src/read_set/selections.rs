@@ -29,15 +29,16 @@ use rumordb_types::{
     Assignment, CommitId, Mutation, MutationBody, Operation, TableId, TableSchema, VersionVector,
 };
 
+use super::evicted_reads::EvictedReads;
 use super::operations::{
     RowId, identify_row, inserts_row, list_operations, overwrites_column, overwrites_values,
 };
-use super::own_writes::OwnWrites;
+use super::own_writes::{MAX_WRITTEN_KEY_COUNT, OwnWrites};
 use super::{ScannedKeys, WriteTarget};
 use crate::WriteSet;
 
-/// An older scan is unrelated to a write: a pool lends one connection to many requests. A query of one
-/// key ages only from the next write on, because a user can take any time to edit the row.
+/// An older query is compared with the current values before it is the source of a write, and counts
+/// only for the rows that it may have returned.
 const MAX_SELECTION_AGE: Duration = Duration::from_secs(60);
 /// The number of queries that a session remembers. Each may have a cut of its own.
 const MAX_SELECTION_COUNT: usize = 32;
@@ -46,8 +47,10 @@ const MAX_KEYED_SCAN_COUNT: usize = 128;
 /// The number of earlier queries by key that it remembers, and of the entries in all their cuts.
 pub(super) const MAX_EARLIER_ROW_COUNT: usize = 1024;
 const MAX_EARLIER_ENTRY_COUNT: usize = 8192;
+/// One in this many of them is evicted at a time, because finding the oldest takes a pass over all.
+const EVICTED_SHARE: usize = 16;
 
-/// A session's latest run of queries, and the rows that it has written since.
+/// A session's queries, and the rows that it has written since. A *run* of queries ends at the first one after a write.
 #[derive(Default)]
 pub(super) struct Selections {
     /// The time of the current call. It also advances with each query, so that no two have the same.
@@ -58,6 +61,8 @@ pub(super) struct Selections {
     pub keyed_scans: VecDeque<(TableId, Arc<ScannedKeys>, Selection)>,
     /// The rows that `selections` has no room for.
     pub earlier_rows: HashMap<RowId, Selection>,
+    pub evicted_reads: EvictedReads,
+    run_start_time: Duration,
     /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
     selected_tables: HashMap<String, TableId>,
     /// For each table that the open transaction writes, the one that its name stood for.
@@ -176,8 +181,17 @@ impl Selections {
             }
             None => self.add_selection(table, access, cut),
         }
-        if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_EARLIER_ROW_COUNT {
-            self.deferred_queries.pop_front();
+        if self.deferred_queries.len() > MAX_SELECTION_COUNT + MAX_EARLIER_ROW_COUNT
+            && let Some((table, access, cut)) = self.deferred_queries.pop_front()
+            && !matches!(access, Access::Aggregation)
+        {
+            let selection = Selection { time: self.take_time(), cut, is_aggregated: false };
+            let key_hash = access.get_key_hash();
+            self.evicted_reads.add_read(
+                table,
+                key_hash.as_ref().map(std::slice::from_ref),
+                &selection,
+            );
         }
     }
 
@@ -206,6 +220,7 @@ impl Selections {
             .selections
             .values()
             .chain(earlier)
+            .chain(self.evicted_reads.list_selections())
             .chain(self.keyed_scans.iter().map(|(.., selection)| selection))
             .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut));
         let mutations =
@@ -261,8 +276,6 @@ impl Selections {
         for row in rows {
             self.evict_oldest_selection();
             self.selections.insert((row.0, Some(row.1)), selection.clone());
-            self.writes.rows.remove(&row);
-            self.writes.amounts.retain(|(other, _), _| *other != row);
         }
     }
 
@@ -295,7 +308,7 @@ impl Selections {
 
     fn add_selection(&mut self, table: TableId, access: Access, cut: &VersionVector) {
         if self.writes.start_time.is_some() {
-            self.clear_selections();
+            self.end_run();
         }
         let latest = self.selections.values().max_by_key(|selection| selection.time);
         let cut = match latest {
@@ -304,12 +317,7 @@ impl Selections {
         };
         let mut selection = Selection { time: self.take_time(), cut, is_aggregated: false };
         match &access {
-            Access::Scan => {
-                // These must not apply again once the scan is forgotten.
-                self.selections.retain(|&(selected, _), _| selected != table);
-                self.earlier_rows.retain(|&(selected, _), _| selected != table);
-                self.keyed_scans.retain(|&(selected, ..)| selected != table);
-            }
+            Access::Scan => self.remove_table(table),
             Access::KeyedScan(keys) => {
                 self.keyed_scans.push_back((table, keys.clone(), selection.clone()));
                 self.evict_keyed_scan();
@@ -326,8 +334,70 @@ impl Selections {
         self.selections.insert((table, access.get_key_hash()), selection);
     }
 
-    fn clear_selections(&mut self) {
-        (self.selections, self.keyed_scans, self.earlier_rows, self.writes) = Default::default();
+    /// Starts a new run of queries. The earlier ones remain the sources of the rows that they may have returned.
+    fn end_run(&mut self) {
+        self.run_start_time = self.now;
+        self.selections.retain(|_, selection| !selection.is_aggregated);
+        // Without its own writes, each write of a scanned row would conflict with the session's previous one.
+        let mut overflowing_tables = self.writes.unlisted_tables.clone();
+        let mut rows = self.writes.end_run();
+        if self.writes.last_writes.len() > MAX_WRITTEN_KEY_COUNT / 2 {
+            rows = self.writes.last_writes.keys().copied().collect();
+            rows.retain(|&row| self.remove_unselected_write(row));
+            if rows.len() > MAX_WRITTEN_KEY_COUNT / 4 {
+                let (table, _) = rows
+                    .iter()
+                    .counts_by(|row| row.0)
+                    .into_iter()
+                    .max_by_key(|entry| entry.1)
+                    .unzip();
+                overflowing_tables.extend(table);
+            }
+        }
+        overflowing_tables.into_iter().for_each(|table| self.remove_table(table));
+        rows.into_iter().for_each(|row| _ = self.remove_unselected_write(row));
+    }
+
+    /// Forgets the session's writes of `row` unless a query may have selected it, and returns whether one has.
+    fn remove_unselected_write(&mut self, row: RowId) -> bool {
+        let is_selected = self.find_latest_selection(row).is_some();
+        if !is_selected {
+            self.writes.remove_values(row);
+            self.writes.last_writes.remove(&row);
+        }
+        is_selected
+    }
+
+    /// Forgets the session's writes of the rows of `mutations` that it has selected again since.
+    pub fn remove_outdated_writes(&mut self, mutations: &[Mutation]) {
+        if self.writes.rows.is_empty() {
+            return;
+        }
+        for (schema, operation) in list_operations(mutations) {
+            let row = identify_row(schema, operation);
+            if self.is_reselected(row) {
+                self.writes.remove_values(row);
+            }
+        }
+    }
+
+    fn is_reselected(&self, row: RowId) -> bool {
+        self.writes.last_writes.get(&row).is_some_and(|write| {
+            self.find_latest_selection(row).is_some_and(|found| found.time > write.time)
+        })
+    }
+
+    fn remove_table(&mut self, table: TableId) {
+        self.selections.retain(|&(selected, _), _| selected != table);
+        self.earlier_rows.retain(|&(selected, _), _| selected != table);
+        self.keyed_scans.retain(|&(selected, ..)| selected != table);
+        self.evicted_reads.remove_table(table);
+    }
+
+    /// Returns whether `selection` belongs to the latest run of queries.
+    pub fn is_recent(&self, selection: &Selection) -> bool {
+        selection.time > self.run_start_time
+            && self.now.saturating_sub(selection.time) < MAX_SELECTION_AGE
     }
 
     /// Removes the oldest scan of the table with the most scans, if `keyed_scans` exceeds a limit.
@@ -343,21 +413,28 @@ impl Selections {
             && let Some(index) =
                 self.keyed_scans.iter().position(|(table, ..)| counts[table] == max_count)
         {
-            self.remove_keyed_scan(index);
+            self.evict_scan(index);
         }
     }
 
-    /// Also forgets the earlier queries of the rows of the scan at `index`, which must not apply again.
-    fn remove_keyed_scan(&mut self, index: usize) {
+    /// Merges the scan at `index` into `evicted_reads`, in place of the earlier queries of its rows.
+    fn evict_scan(&mut self, index: usize) {
         let Some((table, keys, scan)) = self.keyed_scans.remove(index) else { return };
-        let is_replaced = |selected: TableId, key_hash: Option<u64>, selection: &Selection| {
-            selected == table
-                && selection.time < scan.time
-                && key_hash.is_none_or(|key_hash| keys.may_contain_key(key_hash))
-        };
-        self.selections.retain(|&(selected, key), found| !is_replaced(selected, key, found));
-        self.earlier_rows
-            .retain(|&(selected, key), found| !is_replaced(selected, Some(key), found));
+        let key_hashes = keys.list_key_hashes();
+        self.evicted_reads.add_read(table, key_hashes.as_deref(), &scan);
+        for key_hash in key_hashes.into_iter().flatten() {
+            let row = (table, key_hash);
+            if self
+                .selections
+                .get(&(table, Some(key_hash)))
+                .is_some_and(|found| found.time < scan.time)
+            {
+                self.selections.remove(&(table, Some(key_hash)));
+            }
+            if self.earlier_rows.get(&row).is_some_and(|found| found.time < scan.time) {
+                self.earlier_rows.remove(&row);
+            }
+        }
     }
 
     /// Makes room for one query if `selections` is full.
@@ -366,8 +443,10 @@ impl Selections {
             let oldest_time = self.selections.values().map(|selection| selection.time).min();
             let oldest = self.selections.extract_if(|_, found| Some(found.time) == oldest_time);
             for ((table, key_hash), selection) in oldest.collect_vec() {
-                if let Some(key_hash) = key_hash {
-                    self.add_earlier_row((table, key_hash), selection);
+                match key_hash {
+                    Some(key_hash) => self.add_earlier_row((table, key_hash), selection),
+                    None if selection.is_aggregated => {}
+                    None => self.evicted_reads.add_read(table, None, &selection),
                 }
             }
         }
@@ -377,34 +456,41 @@ impl Selections {
         let max_count = MAX_EARLIER_ENTRY_COUNT / selection.cut.iter().len().max(1);
         self.earlier_rows.insert(row, selection);
         if self.earlier_rows.len() > max_count.min(MAX_EARLIER_ROW_COUNT) {
-            let oldest_time = self.earlier_rows.values().map(|selection| selection.time).min();
-            self.earlier_rows.retain(|_, selection| Some(selection.time) != oldest_time);
+            let mut times = self.earlier_rows.values().map(|found| found.time).collect_vec();
+            let evicted_count = times.len() / EVICTED_SHARE;
+            let last_time = *times.select_nth_unstable(evicted_count).1;
+            for ((table, key_hash), selection) in
+                self.earlier_rows.extract_if(|_, found| found.time <= last_time)
+            {
+                self.evicted_reads.add_read(table, Some(&[key_hash]), &selection);
+            }
         }
     }
 
-    /// Forgets the queries that are too old, and returns whether any are left.
+    /// Forgets the aggregations that are too old, and returns whether any queries are left.
     pub fn remove_old_selections(&mut self) -> bool {
         let now = self.now;
         let is_old = |time: Duration| now.saturating_sub(time) >= MAX_SELECTION_AGE;
-        self.selections.retain(|(_, key), selection| key.is_some() || !is_old(selection.time));
-        while self.keyed_scans.front().is_some_and(|(.., scan)| is_old(scan.time)) {
-            self.remove_keyed_scan(0);
+        self.selections.retain(|_, selection| !selection.is_aggregated || !is_old(selection.time));
+        if self.writes.start_time.is_some_and(is_old) {
+            self.end_run();
         }
         let is_empty = self.selections.is_empty()
             && self.keyed_scans.is_empty()
-            && self.earlier_rows.is_empty();
-        if is_empty || self.writes.start_time.is_some_and(is_old) {
-            self.clear_selections();
-            return false;
+            && self.earlier_rows.is_empty()
+            && self.evicted_reads.is_empty();
+        if is_empty {
+            self.writes = OwnWrites::default();
         }
-        true
+        !is_empty
     }
 
     /// Returns the indices of the columns that `operation` overwrites, except those that the session
     /// is known to have written since its queries.
     pub fn list_replaced_columns(&self, schema: &TableSchema, operation: &Operation) -> Vec<usize> {
-        let written =
-            self.writes.rows.get(&identify_row(schema, operation)).map_or(&[][..], Vec::as_slice);
+        let row = identify_row(schema, operation);
+        let written = self.writes.rows.get(&row).filter(|_| !self.is_reselected(row));
+        let written = written.map_or(&[][..], Vec::as_slice);
         schema
             .columns
             .iter()
@@ -416,17 +502,39 @@ impl Selections {
             .collect()
     }
 
-    /// Returns the latest query that has selected the row.
-    fn find_latest_selection(&self, (table, key_hash): RowId) -> Option<&Selection> {
-        let selections = [Some(key_hash), None].map(|key| self.selections.get(&(table, key)));
-        let selections =
-            selections.into_iter().flatten().chain(self.earlier_rows.get(&(table, key_hash)));
-        let scan = self
-            .keyed_scans
-            .iter()
-            .rfind(|(scanned, keys, _)| *scanned == table && keys.may_contain_key(key_hash));
-        let selections = selections.chain(scan.map(|(.., selection)| selection));
-        selections.max_by_key(|selection| (!selection.is_aggregated, selection.time))
+    /// Returns the query from which the client may last have learned the values of `row`. That is the latest
+    /// one that has returned it, or else the earliest that may have, or else an aggregation. The session's
+    /// assignment to the row ranks the queries before it lowest.
+    fn find_latest_selection(&self, row @ (table, key_hash): RowId) -> Option<&Selection> {
+        let last_write = self.writes.last_writes.get(&row);
+        let is_current = |selection: &&Selection| {
+            last_write.is_none_or(|write| !write.has_overwrite || selection.time > write.time)
+        };
+        let list_scans = |is_exact: bool| {
+            let scans = self.keyed_scans.iter().filter(move |(scanned, keys, _)| {
+                *scanned == table && keys.is_exact() == is_exact && keys.may_contain_key(key_hash)
+            });
+            scans.map(|(.., selection)| selection)
+        };
+        let table_scan = self.selections.get(&(table, None));
+        let exact = [
+            self.selections.get(&(table, Some(key_hash))),
+            self.earlier_rows.get(&row),
+            table_scan.filter(|scan| !scan.is_aggregated),
+            list_scans(true).next_back(),
+        ];
+        let exact = exact.into_iter().flatten().max_by_key(|selection| selection.time);
+        // The cut of the evicted queries can precede the session's own write.
+        let evicted = self.evicted_reads.find_selection(row);
+        let (early_evicted, late_evicted) = match last_write {
+            Some(write) if write.has_overwrite => (None, evicted),
+            _ => (evicted, None),
+        };
+        let list_candidates = || {
+            let candidates = exact.into_iter().chain(early_evicted).chain(list_scans(false));
+            candidates.chain(late_evicted).chain(table_scan)
+        };
+        list_candidates().find(is_current).or_else(|| list_candidates().next())
     }
 
     /// Iterates over the selected values that `mutations` increment, each with the session's last increment.
@@ -459,11 +567,13 @@ impl Selections {
         let find_latest = |table| self.find_latest_selection((table, key_hash));
         let latest =
             find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?))?;
-        let has_deferred_query =
-            [Some(key_hash), None].iter().any(|&key| self.deferred_keys.contains(&(table, key)))
-                || self.deferred_scans.iter().any(|(scanned, keys)| {
-                    *scanned == table && (latest.is_aggregated || keys.may_contain_key(key_hash))
-                });
+        let has_deferred_query = [Some(key_hash), None]
+            .iter()
+            .any(|&key| self.deferred_keys.contains(&(table, key)))
+            || self.deferred_scans.iter().any(|(scanned, keys)| {
+                *scanned == table
+                    && (latest.is_aggregated || keys.is_exact() && keys.may_contain_key(key_hash))
+            });
         ((!has_deferred_query || self.earlier_written_rows.contains(&(table, key_hash)))
             && self.recomputed_tables.get(&table) != Some(&true)
             && !self.list_replaced_columns(schema, operation).is_empty())
