@@ -39,6 +39,7 @@ pub mod scheduler;
 mod sink;
 mod snapshot_cache;
 mod sort;
+mod spill_checksums;
 mod spill_directory;
 mod substring_search;
 mod subtask;

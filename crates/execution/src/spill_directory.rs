@@ -13,6 +13,8 @@ use rumordb_filesystem::{DiskFileSystem, FileSystem};
 use rumordb_sql::convert_error;
 use rumordb_types::SqlResult;
 
+use crate::spill_checksums::SpillChecksums;
+
 /// A spill fails while this many times the reserve, at which writes fail, is still free.
 const RESERVE_COUNT: u64 = 2;
 /// A writer measures the disk once for this many bytes.
@@ -65,13 +67,14 @@ impl SpillDirectory {
 impl TempFileFactory for SpillDirectory {
     fn create_temp_file(&self, description: &str) -> Result<Arc<dyn SpillFile>> {
         let inner = self.operator_files.create_tmp_file(description)?;
-        Ok(Arc::new(CheckedFile { inner, directory: self.clone() }))
+        Ok(Arc::new(CheckedFile { inner, directory: self.clone(), checksums: Default::default() }))
     }
 }
 
 struct CheckedFile {
     inner: Arc<dyn SpillFile>,
     directory: SpillDirectory,
+    checksums: SpillChecksums,
 }
 
 impl SpillFile for CheckedFile {
@@ -84,18 +87,23 @@ impl SpillFile for CheckedFile {
     }
 
     fn read_stream(&self) -> Result<BoxStream<'static, Result<Bytes>>> {
-        self.inner.read_stream()
+        Ok(self.checksums.verify_contents(self.inner.read_stream()?))
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        let (inner, directory) = (self.inner.open_writer()?, self.directory.clone());
-        Ok(Box::new(CheckedWriter { inner, directory, unchecked_byte_count: BYTES_PER_CHECK }))
+        Ok(Box::new(CheckedWriter {
+            inner: self.inner.open_writer()?,
+            directory: self.directory.clone(),
+            checksums: self.checksums.clone(),
+            unchecked_byte_count: BYTES_PER_CHECK,
+        }))
     }
 }
 
 struct CheckedWriter {
     inner: Box<dyn SpillWriter>,
     directory: SpillDirectory,
+    checksums: SpillChecksums,
     unchecked_byte_count: usize,
 }
 
@@ -105,7 +113,7 @@ impl Write for CheckedWriter {
         if self.unchecked_byte_count >= BYTES_PER_CHECK {
             self.directory.check_space(std::mem::take(&mut self.unchecked_byte_count))?;
         }
-        self.inner.write(bytes)
+        self.inner.write(bytes).inspect(|&length| self.checksums.add_bytes(&bytes[..length]))
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -8,7 +8,6 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
-import pytest
 from support.cluster import fetch_rows, read_panic_messages
 
 RECEIPT_COUNT = 3_000_000
@@ -99,7 +98,6 @@ def assert_sort_is_correct_or_fails_with_sqlstate(start_cluster, bit):
     assert not read_panic_messages(cluster.directory / "logs")
 
 
-@pytest.mark.xfail(strict=True, reason="spill files have no checksum")
 def test_damaged_spill_file_changes_no_answer(start_cluster):
     assert_sort_is_correct_or_fails_with_sqlstate(start_cluster, AMOUNT_BIT)
 
@@ -108,7 +106,6 @@ def test_damaged_spill_file_changes_no_answer_control(start_cluster):
     assert_sort_is_correct_or_fails_with_sqlstate(start_cluster, (*AMOUNT_BIT[:2], 0))
 
 
-@pytest.mark.xfail(strict=True, reason="spill files have no checksum")
 def test_damaged_spill_file_crashes_no_node(start_cluster):
     assert_sort_is_correct_or_fails_with_sqlstate(start_cluster, TEXT_OFFSET_BIT)
 
