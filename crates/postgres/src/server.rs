@@ -27,6 +27,8 @@ use crate::protocol::{Authenticator, Connection, Handshake};
 /// All stores of a chain may connect at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONNECTION_COUNT: usize = 10_000;
+/// The query memory of the node for each connection that it accepts. An idle one takes about 75 KiB.
+const MEMORY_PER_CONNECTION: usize = 96 << 10;
 /// Further connections for the role of the configuration, so that it can end others.
 const RESERVED_CONNECTION_COUNT: usize = 3;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -97,7 +99,9 @@ impl PostgresServer {
                 &config,
                 RoleDirectory::new(&config, replication.clone(), maintenance.clone())?,
             )?,
-            max_connection_count: MAX_CONNECTION_COUNT.min(config.open_file_limit / 2),
+            max_connection_count: MAX_CONNECTION_COUNT.min(config.open_file_limit / 2).min(
+                engine.get_executor().get_resource_usage().memory_limit / MEMORY_PER_CONNECTION,
+            ),
             sessions: TaskTracker::new(),
             node: Node::start(node_config, replication, engine, maintenance.clone()),
             metrics: metrics.clone(),
@@ -203,7 +207,7 @@ impl Endpoint {
         let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
         Err(match limit {
             MAX_CONNECTION_COUNT => error,
-            _ => error.with_hint("The limit is half of the process's limit on open files."),
+            _ => error.with_hint("Raise memory_limit_mib, or the process's limit on open files."),
         })
     }
 

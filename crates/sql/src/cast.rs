@@ -9,6 +9,7 @@ use arrow::array::{
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Decimal256Type, FieldRef, Float32Type, Float64Type, i256};
+use arrow::util::display::array_value_to_string;
 use bigdecimal::num_bigint::BigInt;
 use datafusion::logical_expr::Expr;
 use rumordb_types::array::build_array;
@@ -51,6 +52,9 @@ pub fn assign_array_in_zone(
     column_type: ColumnType,
     zone: TimeZone,
 ) -> SqlResult<ArrayRef> {
+    if let Some(plain) = convert_to_plain_layout(array)? {
+        return assign_array_in_zone(&plain, column_type, zone);
+    }
     let (source, target) = (array.data_type(), &column_type.to_arrow());
     if is_cast_explicit_only(source, target)
         || !is_cast_defined(source, target)
@@ -211,8 +215,8 @@ pub(crate) fn cast_array_in_zone(
 /// Converts `array` to `target` as PostgreSQL's explicit cast does in UTC.
 pub fn cast_array(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
     let source = array.data_type();
-    if let DataType::Dictionary(_, value_type) = source {
-        return cast_array(&cast_with_arrow(array, value_type)?, target);
+    if let Some(plain) = convert_to_plain_layout(array)? {
+        return cast_array(&plain, target);
     }
     if let DataType::List(element) = target
         && source != target
@@ -255,6 +259,24 @@ pub fn cast_array(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
         parse_array(&format_array(array, TimeZone::UTC)?, target)?
     };
     cast_with_arrow(&intermediate, target)
+}
+
+/// Returns the values of `array` in a layout that the casts handle, or `None` if they have one.
+fn convert_to_plain_layout(array: &ArrayRef) -> SqlResult<Option<ArrayRef>> {
+    use DataType::*;
+    let plain_type = match array.data_type() {
+        Dictionary(_, value_type) => (**value_type).clone(),
+        RunEndEncoded(_, values) => values.data_type().clone(),
+        LargeList(element)
+        | FixedSizeList(element, _)
+        | ListView(element)
+        | LargeListView(element) => List(element.clone()),
+        FixedSizeBinary(length) if *length != 16 => Binary,
+        Float16 => Float32,
+        &Decimal32(precision, scale) | &Decimal64(precision, scale) => Decimal128(precision, scale),
+        _ => return Ok(None),
+    };
+    cast_with_arrow(array, &plain_type).map(Some)
 }
 
 /// Rounds `doubles` to the nearest REAL. An overflow or an underflow is an error.
@@ -338,6 +360,10 @@ fn cast_with_arrow(array: &ArrayRef, target: &DataType) -> SqlResult<ArrayRef> {
                 let lenient = arrow::compute::cast(array, target).ok()?;
                 let row =
                     (0..array.len()).find(|&row| lenient.is_null(row) && array.is_valid(row))?;
+                // The text form of such an integer would need the cast that has just failed.
+                if array.data_type().is_integer() {
+                    return array_value_to_string(array, row).ok();
+                }
                 Some(format_array(&array.slice(row, 1), TimeZone::UTC).ok()?.value(0).to_owned())
             };
             ParseError::Range

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 use regex::Regex;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use crate::check_parsing_allocation;
+
 /// Iterates over the keywords that an identifier must quote, each with its category's code.
 pub fn list_keywords() -> impl Iterator<Item = (&'static str, &'static str)> {
     let lines = include_str!("keywords.txt").lines().filter_map(|line| line.split_once(' '));
@@ -26,6 +28,7 @@ pub(crate) fn split_qualified_name(text: &str) -> SqlResult<Vec<String>> {
         Regex::new(&format!(r#"^[[:space:]]*(?:"((?:[^"]|"")+)"|({name}))[[:space:]]*(\.|$)"#))
             .expect("the pattern is valid")
     });
+    check_parsing_allocation(text.matches('.').count())?;
     let (mut names, mut rest) = (Vec::new(), text);
     while let Some(part) = PART.captures(rest) {
         names.push(match part.get(1) {

@@ -17,6 +17,7 @@ mod optimizer;
 mod parameters;
 mod pg_type;
 mod planning;
+mod resolved_names;
 mod session;
 mod shared_plans;
 mod signed_zero;
@@ -50,8 +51,8 @@ pub use functions::ranges::{
     build_key_sample, build_logarithmic_bucket, build_range_bounds, build_range_index,
 };
 pub use functions::result_size::{
-    MAX_UNRESERVED_SIZE, PendingAllocation, RowSlice, check_allocation, compute_in_slices,
-    set_free_size_source, split_by_size,
+    MAX_UNRESERVED_SIZE, PendingAllocation, RowSlice, check_allocation, check_parsing_allocation,
+    compute_in_slices, set_free_size_source, split_by_size,
 };
 pub use functions::sum::build_sum;
 pub use functions::truncation::build_date_trunc;
@@ -72,6 +73,7 @@ pub use planning::{
     PlannedQuery, ResultColumn, TableResolver, check_result_width, infer_parameter_types,
     plan_query,
 };
+pub use resolved_names::{RESOLVED_SCHEMA_PREFIX, is_resolved, mark_as_resolved};
 pub use session::build_session_state;
 pub use shared_plans::{
     count_work_table_scans, find_root_aggregate, is_nondeterministic, stabilize_shared_plans,

@@ -103,12 +103,14 @@ pub fn find_column_type(data_type: &DataType) -> ColumnType {
         _ if data_type.is_decimal() => ColumnType::UnconstrainedNumeric,
         DataType::Binary | DataType::LargeBinary | DataType::BinaryView => ColumnType::Bytea,
         DataType::FixedSizeBinary(16) => ColumnType::Uuid,
+        DataType::FixedSizeBinary(_) => ColumnType::Bytea,
         DataType::Date32 | DataType::Date64 => ColumnType::Date,
         DataType::Time32(_) | DataType::Time64(_) => ColumnType::Time,
         DataType::Timestamp(_, None) => ColumnType::Timestamp,
         DataType::Timestamp(_, Some(_)) => ColumnType::TimestampTz,
         DataType::Interval(_) | DataType::Duration(_) => ColumnType::Interval,
         DataType::Dictionary(_, value_type) => find_column_type(value_type),
+        DataType::RunEndEncoded(_, values) => find_column_type(values.data_type()),
         _ => ColumnType::Text,
     }
 }

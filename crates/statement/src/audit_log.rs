@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use itertools::Itertools;
 use serde::Serialize;
@@ -173,15 +174,34 @@ pub(crate) fn redact_statement(sql: &str) -> String {
         .with_unescape(false)
         .tokenize_with_location_into_buf(&mut tokens)
         .is_ok();
+    let mut keywords = tokens.iter().filter_map(|token| match &token.token {
+        Token::Word(word) => Some(word.keyword),
+        _ => None,
+    });
+    let defines_role =
+        matches!(keywords.nth(1), Some(Keyword::ROLE | Keyword::USER | Keyword::GROUP));
+    let mut follows_password = false;
     let words = tokens.into_iter().map(|token| match token.token {
         Token::Whitespace(_) => " ".to_owned(),
+        // A password can also have the form of a name.
+        Token::Word(word)
+            if std::mem::replace(
+                &mut follows_password,
+                defines_role && word.keyword == Keyword::PASSWORD,
+            ) && word.keyword != Keyword::NULL =>
+        {
+            "?".to_owned()
+        }
         Token::Word(word) => word.to_string(),
         // Any other token with a letter, a digit or a quote is a literal or a parameter.
-        token => Some(token.to_string())
-            .filter(|text| {
-                !text.contains(|symbol: char| symbol.is_alphanumeric() || "'$".contains(symbol))
-            })
-            .unwrap_or_else(|| "?".to_owned()),
+        token => {
+            follows_password = false;
+            Some(token.to_string())
+                .filter(|text| {
+                    !text.contains(|symbol: char| symbol.is_alphanumeric() || "'$".contains(symbol))
+                })
+                .unwrap_or_else(|| "?".to_owned())
+        }
     });
     let mut text =
         words.dedup_by(|left, right| left == " " && right == " ").join("").trim().to_owned();
@@ -207,6 +227,8 @@ mod tests {
             "1.5e3",
             "x'ff'",
             "'!'",
+            "\"secret\"",
+            "secret",
         ] {
             let sql = format!("ALTER ROLE \"A\"\"b\" /* secret */\n PASSWORD {literal} -- secret");
             assert_eq!(redact_statement(&sql), "ALTER ROLE \"A\"\"b\" PASSWORD ?");

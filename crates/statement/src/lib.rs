@@ -16,6 +16,7 @@ mod builtin_catalog;
 mod copy;
 mod id_generator;
 pub mod limits;
+mod message_memory;
 mod node;
 mod parser;
 mod plan;
@@ -27,6 +28,7 @@ mod values;
 pub use audit_log::AuditLog;
 pub use builtin_catalog::{BuiltinCatalog, BuiltinRows};
 pub use copy::{CopyDecoder, CopyFormat, CopyInPlan, Encoding, Force};
+pub use message_memory::{MessageMemory, MessageShare};
 pub use node::{Node, NodeConfig, VerifierBuilder};
 pub use parser::syntax::TableName;
 pub use parser::{FetchStatement, PreparedCommand, TransactionStatement};
@@ -37,8 +39,9 @@ pub use plan::{
 };
 pub use principal::Principal;
 pub use session::{
-    BlockState, MemoryShare, Notice, Outcome, PreparedStatement, RowSource, Rows, Session,
-    Settings, StatementMemory, UnparsedStatement, encode_parquet, run_temporary_table_cleanup,
+    BlockState, MemoryShare, Notice, Outcome, PreparedStatement, QueryReads, RowSource, Rows,
+    Session, Settings, StatementMemory, UnparsedStatement, encode_parquet,
+    run_temporary_table_cleanup,
 };
 pub use system::{ConnectionRegistry, ConnectionState, TableSizes};
 pub use values::{

@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::id_generator::IdGenerator;
+use crate::message_memory::MessageMemory;
 use crate::plan::PlanCache;
 use crate::session::{FeedRounds, StatementMemory, TemporarySchemas, write_task_rows};
 use crate::system::{
@@ -79,6 +80,8 @@ pub struct Node {
     pub(crate) id_generator: Arc<IdGenerator>,
     /// The memory budget of parsed and prepared statements.
     pub statement_memory: StatementMemory,
+    /// The memory of large protocol messages.
+    pub message_memory: Arc<MessageMemory>,
     pub(crate) running_queries: Arc<RunningQueries>,
     /// The open connections.
     pub connections: ConnectionRegistry,
@@ -120,9 +123,10 @@ impl Node {
             running_queries: RunningQueries::new(memory_limit),
             id_generator: IdGenerator::get_shared(engine.get_executor()),
             replication,
-            engine,
+            engine: engine.clone(),
             session_state: Arc::new(rumordb_sql::build_session_state()),
             plan_cache: PlanCache::default(),
+            message_memory: MessageMemory::new(engine.get_executor().clone()).into(),
             statement_memory: StatementMemory::new(memory_limit),
             connections: ConnectionRegistry::default(),
             query_history: QueryHistory::default(),

@@ -17,7 +17,6 @@ def check_audit_log_has_no_password(start_cluster, password_token):
     assert find_files(cluster, b"correct_horse_battery") == []
 
 
-@pytest.mark.xfail(strict=True, reason="only strings are redacted")
 def test_audit_log_has_no_password(start_cluster):
     check_audit_log_has_no_password(start_cluster, '"correct_horse_battery"')
 
@@ -57,7 +56,6 @@ def check_denial_is_audited(start_cluster, statement):
     ],
     ids=["signal", "server_file", "system_table"],
 )
-@pytest.mark.xfail(strict=True, reason="only the errors of the execution are audited")
 def test_denial_is_audited(start_cluster, statement):
     check_denial_is_audited(start_cluster, statement)
 
@@ -77,7 +75,6 @@ def list_audited_commands(start_cluster, role):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="the denial is only a warning")
 def test_refused_vacuum_is_not_audited_as_a_success(start_cluster):
     assert list_audited_commands(start_cluster, "analyst") == []
 
@@ -102,7 +99,6 @@ def check_conflict_deletion_is_audited(start_cluster, conflict_count):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the parts commit without a record")
 def test_large_deletion_of_conflicts_is_audited(start_cluster):
     check_conflict_deletion_is_audited(start_cluster, 100_001)
 

@@ -5,7 +5,6 @@ from contextlib import suppress
 
 import asyncpg
 import psycopg
-import pytest
 from support.cluster import (
     ROLE_PASSWORD,
     fetch_rows,
@@ -46,7 +45,6 @@ def check_view_hides_its_table(start_cluster, name_suffix):
     return result
 
 
-@pytest.mark.xfail(strict=True, reason="the argument of pg_options_to_table is parsed as SQL")
 def test_column_name_cannot_read_the_table_of_a_view(start_cluster):
     check_view_hides_its_table(
         start_cluster, '") AS o UNION ALL SELECT city, card_number FROM pg_resolved_0.customers --'
@@ -60,9 +58,6 @@ def test_column_name_cannot_read_the_table_of_a_view_control(start_cluster):
 DEEP_TYPE_NAME = "int" + "[]" * 400_000
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the argument of pg_options_to_table is parsed without limits"
-)
 def test_column_name_cannot_crash_a_node(start_cluster):
     check_node_survives(
         start_cluster, build_options_query(f'") AS o WHERE 1::{DEEP_TYPE_NAME} IS NULL --')
@@ -88,7 +83,6 @@ def check_fetch_is_denied(start_cluster, grant, revocation):
     assert isinstance(try_statement(analyst, "FETCH 3 FROM salary_cursor"), psycopg.Error)
 
 
-@pytest.mark.xfail(strict=True, reason="a cursor keeps the owner of its DECLARE")
 def test_fetch_is_denied_after_a_change_of_the_owner(start_cluster):
     check_fetch_is_denied(
         start_cluster,
@@ -143,7 +137,6 @@ def check_driver_cursor_is_denied(start_cluster, uses_portal):
     assert asyncio.run(count_rows_after_drop()) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a portal resumes without a check of its privileges")
 def test_portal_is_denied_after_drop_role(start_cluster):
     check_driver_cursor_is_denied(start_cluster, uses_portal=True)
 
@@ -169,7 +162,6 @@ def check_view_cannot_read_the_recycle_bin(start_cluster, source):
     assert isinstance(try_statement(analyst, "SELECT * FROM old_notes"), psycopg.Error)
 
 
-@pytest.mark.xfail(strict=True, reason="the tables of a function are not checked")
 def test_view_cannot_read_the_recycle_bin(start_cluster):
     check_view_cannot_read_the_recycle_bin(start_cluster, "list_notes()")
 
@@ -195,7 +187,6 @@ def check_reader_cannot_replace_the_table(start_cluster, table_name):
     assert "hidden order" not in str(try_statement(analyst, "SELECT * FROM public.open_orders"))
 
 
-@pytest.mark.xfail(strict=True, reason="the reader's search_path resolves the table")
 def test_reader_cannot_replace_the_table_of_a_function(start_cluster):
     check_reader_cannot_replace_the_table(start_cluster, "nodes")
 

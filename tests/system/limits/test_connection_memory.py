@@ -37,7 +37,6 @@ def check_idle_connections(start_cluster, is_followed_by_short_statement):
     assert_memory_is_within_limit(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="the unnamed statement has no reservation")
 def test_idle_connections_stay_within_memory_limit(start_cluster):
     check_idle_connections(start_cluster, is_followed_by_short_statement=False)
 
@@ -65,7 +64,6 @@ def check_large_parameters(start_cluster, concurrency):
     assert_memory_is_within_limit(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="parameters have no reservation")
 def test_concurrent_large_parameters_stay_within_memory_limit(start_cluster):
     check_large_parameters(start_cluster, concurrency=48)
 
@@ -94,7 +92,6 @@ def check_connections(start_cluster, connection_count):
     assert_memory_is_within_limit(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="a connection has no reservation")
 def test_many_connections_stay_within_memory_limit(start_cluster):
     check_connections(start_cluster, connection_count=5000)
 

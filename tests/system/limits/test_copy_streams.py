@@ -1,29 +1,10 @@
 """No COPY stream ends a node or a connection."""
 
-import io
 import struct
 
-import psycopg
 import pyarrow as pa
-import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
-
-
-def copy_arrow_table(connection, table_name, table, max_batch_row_count=None):
-    """Send `table` as an Arrow IPC stream. Return None after a commit, or else the psycopg error."""
-    stream = io.BytesIO()
-    try:
-        with connection.cursor().copy(f"COPY {table_name} FROM STDIN (FORMAT arrow)") as copy:
-            with pa.ipc.new_stream(stream, table.schema) as writer:
-                for batch in table.to_batches(max_batch_row_count):
-                    writer.write_batch(batch)
-                    copy.write(stream.getvalue())
-                    stream.seek(0)
-                    stream.truncate()
-            copy.write(stream.getvalue())
-    except psycopg.Error as error:
-        return error
-    return None
+from support.loading import copy_arrow_table
 
 
 def check_copy_of_one_value(cluster, column_type, array, expected):
@@ -39,7 +20,6 @@ def check_copy_of_one_value(cluster, column_type, array, expected):
     assert fetch_rows(connection, "SELECT value FROM baskets") == ([] if error else [(expected,)])
 
 
-@pytest.mark.xfail(strict=True, reason="the conversion recurses without a bound")
 def test_arrow_large_list_does_not_abort_the_node(start_cluster):
     """Polars writes every list column as a LargeList."""
     check_copy_of_one_value(
@@ -53,7 +33,6 @@ def test_arrow_large_list_does_not_abort_the_node_control(start_cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the conversion recurses without a bound")
 def test_arrow_uint64_above_bigint_does_not_abort_the_node(start_cluster):
     check_copy_of_one_value(start_cluster(1), "bigint", pa.array([2**63], pa.uint64()), 2**63)
 
@@ -79,7 +58,6 @@ def check_memory_of_copy(cluster, notes, max_batch_row_count=None, column_type="
     )
 
 
-@pytest.mark.xfail(strict=True, reason="views are expanded without a reservation")
 def test_arrow_string_views_stay_within_the_memory_limit(start_cluster):
     """All views refer to one buffer, as in the result of a join in Polars. The stream has 7 MB."""
     view = struct.pack("<i4sii", len(NOTE), NOTE[:4].encode(), 0, 0)
@@ -122,7 +100,6 @@ def check_query_after_oversized_copy_data(cluster, message_count):
     assert values == [b"1"]
 
 
-@pytest.mark.xfail(strict=True, reason="the second oversized message discards the Sync")
 def test_connection_is_usable_after_oversized_copy_data(start_cluster):
     check_query_after_oversized_copy_data(start_cluster(1), message_count=2)
 

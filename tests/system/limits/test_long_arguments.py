@@ -1,10 +1,8 @@
 """Long patterns and names stay within the memory limit."""
 
-import pytest
 from support.resources import check_node_survives
 
 
-@pytest.mark.xfail(strict=True, reason="a pattern is parsed without a reservation")
 def test_long_regular_expression_stays_within_the_memory_limit(start_cluster):
     check_node_survives(start_cluster, r"SELECT 'a' ~ repeat('\w', 1000000)")
 
@@ -13,7 +11,6 @@ def test_long_regular_expression_stays_within_the_memory_limit_control(start_clu
     check_node_survives(start_cluster, r"SELECT 'a' ~ repeat('\w', 10)")
 
 
-@pytest.mark.xfail(strict=True, reason="a name is split without a reservation")
 def test_long_qualified_name_stays_within_the_memory_limit(start_cluster):
     check_node_survives(
         start_cluster, "SELECT cardinality(parse_ident(repeat('a.', 20000000) || 'b'))"
@@ -26,7 +23,6 @@ def test_long_qualified_name_stays_within_the_memory_limit_control(start_cluster
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a name is tokenized without a limit")
 def test_long_table_name_of_changes_stays_within_the_memory_limit(start_cluster):
     check_node_survives(start_cluster, f"SELECT * FROM rumordb.changes('{'a.' * 10_000_000}b', '')")
 

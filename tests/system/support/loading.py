@@ -1,10 +1,13 @@
 """Runs of `rumordb load`, `backup` and `restore`."""
 
+import io
 import random
 import signal
 import time
 
+import psycopg
 import pyarrow
+import pyarrow as pa
 import pyarrow.ipc
 import pyarrow.parquet
 import pytest
@@ -89,3 +92,20 @@ def write_backup(cluster, directory, *options, check=True):
 
 def restore_backup(cluster, directory, *options):
     return run_rumordb("restore", "--dsn", get_dsn(cluster), *options, directory)
+
+
+def copy_arrow_table(connection, table_name, table, max_batch_row_count=None):
+    """Send `table` as an Arrow IPC stream. Return None after a commit, or else the psycopg error."""
+    stream = io.BytesIO()
+    try:
+        with connection.cursor().copy(f"COPY {table_name} FROM STDIN (FORMAT arrow)") as copy:
+            with pa.ipc.new_stream(stream, table.schema) as writer:
+                for batch in table.to_batches(max_batch_row_count):
+                    writer.write_batch(batch)
+                    copy.write(stream.getvalue())
+                    stream.seek(0)
+                    stream.truncate()
+            copy.write(stream.getvalue())
+    except psycopg.Error as error:
+        return error
+    return None

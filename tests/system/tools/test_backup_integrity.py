@@ -252,7 +252,6 @@ def check_backup_stays_within_memory_limit(
     assert result.returncode == 0 or "53200" in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the Parquet writers have no reservation")
 def test_backup_of_a_wide_table_stays_within_the_memory_limit(start_cluster, tmp_path):
     check_backup_stays_within_memory_limit(
         start_cluster, tmp_path, column_count=1500, row_count=9000

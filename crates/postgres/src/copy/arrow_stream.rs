@@ -15,6 +15,7 @@ use rumordb_statement::limits::{MAX_MESSAGE_BYTES, MAX_TRANSACTION_BYTES};
 use rumordb_statement::{ColumnMapping, CopyDecoder, refuse_features};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::arrow_sizes::split_shared_rows;
 use super::{build_format_error, check_pending_size};
 
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
@@ -48,10 +49,12 @@ impl CopyDecoder for ArrowDecoder {
                     "{field_count} fields, expected {expected_count}"
                 )));
             }
-            if !self.is_restore {
-                self.check_values(&batch)?;
+            for part in split_shared_rows(batch)? {
+                if !self.is_restore {
+                    self.check_values(&part)?;
+                }
+                batches.push(part);
             }
-            batches.push(batch);
         }
         Ok(batches)
     }
@@ -135,9 +138,19 @@ fn check_metadata(metadata: &[u8]) -> SqlResult<usize> {
         (batch.is_some_and(|batch| batch.compression().is_some()), "a compressed Arrow stream"),
         (message.header_as_dictionary_batch().is_some(), "an Arrow stream with dictionaries"),
     ])?;
-    let row_count = batch.map_or(0, |batch| batch.length() as usize);
+    let Some(batch) = batch else { return Ok(body_length) };
+    // Each column and each list of elements has a node.
+    let node_lengths = batch.nodes().into_iter().flatten().map(|node| node.length() as usize);
+    let row_count = node_lengths.fold(batch.length() as usize, usize::max);
     if row_count > 8 * body_length {
         return Err(build_stream_error(format!("{row_count} rows in {body_length} bytes")));
+    }
+    let buffer_lengths =
+        batch.buffers().into_iter().flatten().map(|buffer| buffer.length() as usize);
+    if buffer_lengths.fold(0, usize::saturating_add) > body_length {
+        return Err(build_stream_error(format!(
+            "buffers overlap in a body of {body_length} bytes"
+        )));
     }
     Ok(body_length)
 }

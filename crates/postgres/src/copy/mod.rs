@@ -1,6 +1,7 @@
 //! The data formats of `COPY`.
 
 mod arrow_output;
+mod arrow_sizes;
 mod arrow_stream;
 mod binary;
 mod lines;

@@ -21,7 +21,7 @@ use rumordb_types::{SqlError, SqlState};
 
 use super::extended::{Namespace, Portal};
 use super::interruption::{Interruptions, build_termination};
-use super::transport::{FUNCTION_CALL_TYPE, Received, Transport};
+use super::transport::{COPY_DATA_TYPE, FUNCTION_CALL_TYPE, Received, Transport};
 use crate::metrics::RequestMetrics;
 
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -70,7 +70,8 @@ pub struct Connection {
 
 impl Connection {
     /// Returns the connection of an authenticated client.
-    pub fn new(transport: Transport, session: Session, metrics: Arc<RequestMetrics>) -> Self {
+    pub fn new(mut transport: Transport, session: Session, metrics: Arc<RequestMetrics>) -> Self {
+        transport.set_message_memory(session.get_node().message_memory.clone());
         let connection = session.get_connection();
         let interruptions = Interruptions::new(
             connection.cancel_requests.subscribe(),
@@ -123,6 +124,8 @@ impl Connection {
                     (self.run_simple_query(query.query).await, true)
                 }
                 Received::Message(message) => (self.handle_message(message).await, false),
+                // Like any other `CopyData`, this follows a COPY that has already failed.
+                Received::Rejected { message_type: COPY_DATA_TYPE, .. } => (Ok(()), false),
                 Received::Rejected { message_type, error } => {
                     (Err(error.into()), matches!(message_type, b'Q' | FUNCTION_CALL_TYPE))
                 }
@@ -323,6 +326,8 @@ impl Connection {
         if !self.session.is_in_transaction_block() {
             self.namespace.portals.clear();
         }
+        self.namespace.evict_unnamed_statement();
+        self.transport.release_message_memory();
         self.write_notices()?;
         let settings = self.session.get_settings();
         if !self.reported_settings.as_ref().is_some_and(|old| Arc::ptr_eq(old, settings)) {

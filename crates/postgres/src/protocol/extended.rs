@@ -12,7 +12,7 @@ use pgwire::messages::extendedquery::{
 };
 use rumordb_sql::ResultColumn;
 use rumordb_statement::{
-    Argument, Description, MemoryShare, Outcome, PreparedCommand, PreparedStatement,
+    Argument, Description, MemoryShare, Outcome, PreparedCommand, PreparedStatement, QueryReads,
     StatementMemory,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -28,6 +28,22 @@ pub(super) struct Namespace {
     pub portals: HashMap<String, Portal>,
     /// The size of the named ones.
     byte_count: Arc<AtomicUsize>,
+    unnamed_state: UnnamedState,
+}
+
+/// The memory of the unnamed statement, which an idle connection keeps if the node has room for it.
+#[derive(Default)]
+enum UnnamedState {
+    #[default]
+    Absent,
+    Reserved {
+        _share: MemoryShare,
+    },
+    /// It stays until the end of the first request that binds it.
+    Unreserved {
+        is_bound: bool,
+    },
+    Evicted,
 }
 
 /// The memory of a named statement or portal, until this is dropped.
@@ -63,7 +79,7 @@ pub(super) struct Portal {
 enum PortalState {
     Bound(Vec<Argument>),
     /// The statement has run, and the rest of its rows are here.
-    Started(RowCursor),
+    Started(RowCursor, Option<Arc<QueryReads>>),
     Completed(String),
     /// The query has failed before its first `Execute`, which reports the error.
     Failed(SqlError),
@@ -141,7 +157,29 @@ impl Namespace {
     }
 
     pub fn get_statement(&self, name: &str) -> SqlResult<&Arc<DescribedStatement>> {
-        self.statements.get(name).ok_or_else(|| build_statement_error(name))
+        self.statements.get(name).ok_or_else(|| match self.unnamed_state {
+            UnnamedState::Evicted if name.is_empty() => {
+                let message =
+                    "out of memory: this node had no room to keep the unnamed prepared statement";
+                SqlError::new(SqlState::OUT_OF_MEMORY, message).with_hint("Prepare it again.")
+            }
+            _ => build_statement_error(name),
+        })
+    }
+
+    /// Removes the unnamed statement if it has been bound and has no reservation.
+    pub fn evict_unnamed_statement(&mut self) {
+        if let UnnamedState::Unreserved { is_bound: true } = self.unnamed_state {
+            self.statements.remove("");
+            self.unnamed_state = UnnamedState::Evicted;
+        }
+    }
+
+    fn close_statement(&mut self, name: &str) {
+        self.statements.remove(name);
+        if name.is_empty() {
+            self.unnamed_state = UnnamedState::Absent;
+        }
     }
 }
 
@@ -160,7 +198,7 @@ impl Connection {
         type_oids: &[u32],
     ) -> ProtocolResult<()> {
         if name.is_empty() {
-            self.namespace.statements.remove("");
+            self.namespace.close_statement("");
         } else if self.namespace.statements.contains_key(&name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message).into());
@@ -182,6 +220,12 @@ impl Connection {
                 literal_size,
                 Some((&statement, plan_size)),
             )?;
+            if name.is_empty() {
+                namespace.unnamed_state = match memory.reserve_unnamed(plan_size + literal_size) {
+                    Some(_share) => UnnamedState::Reserved { _share },
+                    None => UnnamedState::Unreserved { is_bound: false },
+                };
+            }
             let description = match statement.get_prepared_command() {
                 Some(PreparedCommand::Execute { name, .. }) => {
                     let columns = namespace.get_statement(&name)?.description.columns.clone();
@@ -199,6 +243,9 @@ impl Connection {
     pub(super) fn handle_bind(&mut self, bind: Bind) -> ProtocolResult<()> {
         let statement_name = bind.statement_name.unwrap_or_default();
         let statement = self.namespace.get_statement(&statement_name)?.clone();
+        if let UnnamedState::Unreserved { is_bound } = &mut self.namespace.unnamed_state {
+            *is_bound |= statement_name.is_empty();
+        }
         let Description { parameters, columns, .. } = &*statement.description;
         if bind.parameters.len() != parameters.len() {
             let message = format!(
@@ -279,6 +326,15 @@ impl Connection {
             portal.savepoint_count = self.session.get_savepoint_count();
         } else {
             self.session.check_transaction_is_usable()?;
+            let result = match &portal.state {
+                PortalState::Started(_, Some(reads)) => self.session.authorize_further_rows(reads),
+                PortalState::Failed(error) => Err(error.clone()),
+                _ => Ok(()),
+            };
+            // The history and the audit log name the statement that has failed.
+            result.inspect_err(|_| {
+                self.session.report_statement_start(&portal.statement.statement)
+            })?;
             // Its command tag would report the same write a second time.
             if matches!(&portal.state, PortalState::Completed(tag) if !tag.is_empty()) {
                 let message = format!("portal \"{name}\" cannot be run");
@@ -286,13 +342,12 @@ impl Connection {
             }
         }
         let tag = match &mut portal.state {
-            PortalState::Started(cursor) => {
+            PortalState::Started(cursor, _) => {
                 let row_limit = usize::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
                 self.send_rows(cursor, row_limit).await?
             }
             PortalState::Completed(tag) => Some(tag.clone()),
-            PortalState::Failed(error) => return Err(error.clone().into()),
-            PortalState::Bound(_) => None,
+            PortalState::Bound(_) | PortalState::Failed(_) => None,
         };
         self.namespace.portals.insert(name, portal);
         Ok(match tag {
@@ -306,7 +361,7 @@ impl Connection {
         if close.target_type == TARGET_TYPE_BYTE_PORTAL {
             self.namespace.portals.remove(&name);
         } else {
-            self.namespace.statements.remove(&name);
+            self.namespace.close_statement(&name);
         }
         Ok(self.transport.write_message(CloseComplete::new())?)
     }
@@ -355,7 +410,10 @@ impl Connection {
         let mut portal =
             self.namespace.portals.remove(name).ok_or_else(|| build_portal_error(name))?;
         let row_count = match &mut portal.state {
-            PortalState::Started(cursor) => self.skip_rows(cursor, row_limit).await?,
+            PortalState::Started(cursor, reads) => {
+                reads.iter().try_for_each(|reads| self.session.authorize_further_rows(reads))?;
+                self.skip_rows(cursor, row_limit).await?
+            }
             PortalState::Failed(error) => return Err(error.clone().into()),
             _ => {
                 return Err(SqlError::unsupported(
@@ -376,6 +434,7 @@ impl Connection {
         let DescribedStatement { statement, description, .. } = &*portal.statement;
         Ok(match outcome {
             Outcome::Rows(rows) => {
+                let reads = self.session.take_query_reads();
                 let described_columns = description.columns.as_deref().unwrap_or_default();
                 if !have_equal_names(described_columns, &rows.columns) {
                     // An argument can change the name of a column too, so only a new description tells.
@@ -400,7 +459,10 @@ impl Connection {
                     &portal.result_formats,
                     self.session.get_settings().get_time_zone(),
                 )?;
-                PortalState::Started(RowCursor::start(self.session.get_node(), rows, encoder))
+                PortalState::Started(
+                    RowCursor::start(self.session.get_node(), rows, encoder),
+                    reads,
+                )
             }
             outcome => PortalState::Completed(self.complete_outcome(outcome).await?),
         })

@@ -4,13 +4,14 @@
 //! call. All reading methods are cancellation safe.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
-use rumordb_statement::Notice;
 use rumordb_statement::limits::MAX_MESSAGE_BYTES;
-use rumordb_types::{SqlError, SqlState};
+use rumordb_statement::{MessageMemory, MessageShare, Notice};
+use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::values::{CHANGED_RESULT_TYPE_MESSAGE, build_encoding_error};
@@ -19,6 +20,8 @@ use crate::values::{CHANGED_RESULT_TYPE_MESSAGE, build_encoding_error};
 pub const HEADER_BYTES: usize = 5;
 /// The type byte of `FunctionCall`, with which libpq accesses large objects.
 pub const FUNCTION_CALL_TYPE: u8 = b'F';
+/// The type byte of `CopyData`.
+pub const COPY_DATA_TYPE: u8 = b'd';
 /// The free capacity of the input buffer before each read.
 const READ_BYTES: usize = 8 << 10;
 /// The buffered bytes above which output is flushed, and input is not read ahead.
@@ -48,6 +51,11 @@ pub struct Transport {
     output: BytesMut,
     /// The bytes of an oversized message that are still to be skipped.
     skipped_byte_count: usize,
+    message_memory: Option<Arc<MessageMemory>>,
+    /// The memory of the last large message, until its request ends.
+    message_share: Option<MessageShare>,
+    /// Whether `message_share` is that of the message at the start of `input`.
+    is_next_message_admitted: bool,
     /// Whether input has arrived since the caller has last cleared this.
     pub has_new_input: bool,
     /// The phase of the protocol, which determines the framing.
@@ -60,7 +68,17 @@ impl Transport {
         let mut context = DecodeContext::default();
         context.protocol_version = pgwire::messages::ProtocolVersion::PROTOCOL3_0;
         let (input, output) = (BytesMut::new(), BytesMut::new());
-        Self { stream, input, output, skipped_byte_count: 0, has_new_input: false, context }
+        Self {
+            stream,
+            input,
+            output,
+            skipped_byte_count: 0,
+            message_memory: None,
+            message_share: None,
+            is_next_message_admitted: false,
+            has_new_input: false,
+            context,
+        }
     }
 
     /// Returns the socket for a TLS handshake. Buffered input would bypass TLS, so it is an error.
@@ -87,8 +105,43 @@ impl Transport {
             if let Some(received) = self.decode_message()? {
                 return Ok(received);
             }
+            if let Some(total_length) = read_message_length(&self.input) {
+                if let Err(error) = self.admit_next_message(total_length).await {
+                    return Ok(self.reject_next_message(total_length, error));
+                }
+                self.input.reserve(total_length.saturating_sub(self.input.len()));
+            }
             self.fill_input().await?;
         }
+    }
+
+    /// Makes each later large message wait for its share of `memory`.
+    pub fn set_message_memory(&mut self, memory: Arc<MessageMemory>) {
+        self.message_memory = Some(memory);
+    }
+
+    /// Records that the request of the last large message has ended.
+    pub fn release_message_memory(&mut self) {
+        self.message_share = None;
+    }
+
+    /// A `COPY` reserves the memory of its data itself.
+    async fn admit_next_message(&mut self, total_length: usize) -> SqlResult<()> {
+        if let Some(memory) = &self.message_memory
+            && total_length > MessageMemory::MAX_EXEMPT_BYTES
+            && self.input[0] != COPY_DATA_TYPE
+            && !self.is_next_message_admitted
+        {
+            self.message_share = None;
+            self.message_share = Some(memory.wait_for_share(total_length).await?);
+            self.is_next_message_admitted = true;
+        }
+        Ok(())
+    }
+
+    fn reject_next_message(&mut self, total_length: usize, error: SqlError) -> Received {
+        self.skipped_byte_count = total_length;
+        Received::Rejected { message_type: self.input[0], error }
     }
 
     /// Returns when the client has closed the connection. Meanwhile it reads a bounded amount ahead.
@@ -174,12 +227,11 @@ impl Transport {
         } else if let Some(frame) = self.input.get(..total_length) {
             find_encoding_error(frame)
         } else {
-            self.input.reserve(total_length - self.input.len());
             return Ok(None);
         };
+        self.is_next_message_admitted = false;
         if let Some(error) = rejection {
-            self.skipped_byte_count = total_length;
-            return Ok(Some(Received::Rejected { message_type, error }));
+            return Ok(Some(self.reject_next_message(total_length, error)));
         }
         let message = PgWireFrontendMessage::decode(&mut self.input, &self.context)?;
         if total_length > MAX_RETAINED_BYTES.max(self.input.len()) {

@@ -1,5 +1,7 @@
 //! The types and the functions with which clients query `pg_catalog`.
 
+use std::ops::ControlFlow;
+
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
@@ -57,11 +59,17 @@ pub(super) fn build_options_query(arguments: &[ast::FunctionArg]) -> Result<Box<
     else {
         return build_unsupported_error("pg_options_to_table of anything but a column");
     };
-    let sql = format!(
-        "SELECT split_part(o, '=', 1) AS option_name, substr(o, strpos(o, '=') + 1) AS option_value \
-         FROM unnest({column}) AS o"
-    );
-    Ok(build_parser(&sql)?.parse_query()?)
+    let sql = "SELECT split_part(o, '=', 1) AS option_name, substr(o, strpos(o, '=') + 1) AS option_value \
+         FROM unnest($1) AS o";
+    let mut query = build_parser(sql)?.parse_query()?;
+    let _ = ast::visit_expressions_mut(&mut query, |expression| {
+        if matches!(expression, ast::Expr::Value(value) if matches!(value.value, ast::Value::Placeholder(_)))
+        {
+            *expression = column.clone();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(query)
 }
 
 impl Binder<'_> {

@@ -23,7 +23,7 @@ use super::{Binder, build_error, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
 use crate::tokens::JOIN_ALIAS;
 use crate::volatility::has_repeated_call;
-use crate::wrap_error;
+use crate::{RESOLVED_SCHEMA_PREFIX, is_resolved, wrap_error};
 
 impl Binder<'_> {
     pub(super) fn bind_from_clause(
@@ -281,6 +281,14 @@ impl Binder<'_> {
             [database, schema, table] => TableReference::full(&**database, &**schema, &**table),
             _ => return fail(SqlState::SYNTAX_ERROR, format!("improper qualified name: {name}")),
         };
+        if reference.schema().is_some_and(|schema| schema.starts_with(RESOLVED_SCHEMA_PREFIX))
+            && !is_resolved(name)
+        {
+            return fail(
+                SqlState::UNDEFINED_TABLE,
+                format!("relation \"{reference}\" does not exist"),
+            );
+        }
         let provider = self.resolver.resolve_table(&reference).map_err(wrap_error)?;
         let mut qualifier =
             alias.map_or(reference.table().into(), |alias| normalize_identifier(&alias.name));

@@ -221,7 +221,14 @@ impl Binder<'_> {
         pattern: Typed,
         is_case_insensitive: bool,
     ) -> Result<Expr> {
-        let (text, pattern) = self.prepare_pattern_match(text, "~~", pattern)?;
+        const MAX_UNCHECKED_PATTERN_BYTES: usize = 4096;
+        let (text, mut pattern) = self.prepare_pattern_match(text, "~~", pattern)?;
+        let literal = pattern.as_literal().and_then(|literal| literal.try_as_str()?);
+        if literal.is_none_or(|literal| literal.len() > MAX_UNCHECKED_PATTERN_BYTES) {
+            // This call returns the pattern unchanged, after it has checked the memory for it.
+            let arguments = [pattern, lit("\\")].map(|argument| Typed::new(argument, TEXT));
+            pattern = self.call_builtin("like_escape", arguments.into())?.expression;
+        }
         let fold_case = |operand| match is_case_insensitive {
             true => Ok(self.call_function("lower", vec![Typed::new(operand, TEXT)])?.expression),
             false => Result::<_>::Ok(operand),

@@ -87,6 +87,7 @@ fn parse_type_name(row: &Arguments) -> SqlResult<Value> {
 
 /// Returns a qualified name with quotes only where they are needed.
 fn normalize_name(row: &Arguments) -> SqlResult<Value> {
+    let _allocation = crate::check_parsing_allocation(row.get_text(0).len())?;
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(row.get_text(0));
     let Ok(parts) = parser.and_then(|mut parser| parser.parse_multipart_identifier()) else {
         return Ok(Value::Null);

@@ -91,9 +91,9 @@ pub(super) enum TemplatePart<'a> {
     },
 }
 
-pub(super) fn split_template(mut template: &str) -> Vec<TemplatePart<'_>> {
-    let mut parts = Vec::new();
-    while let Some(first) = template.chars().next() {
+pub(super) fn split_template(mut template: &str) -> impl Iterator<Item = TemplatePart<'_>> {
+    std::iter::from_fn(move || {
+        let first = template.chars().next()?;
         let unpadded = template.strip_prefix("FM").or_else(|| template.strip_prefix("fm"));
         let rest = unpadded.unwrap_or(template);
         let matches_pattern = |entry: &&(&str, &str)| {
@@ -120,14 +120,13 @@ pub(super) fn split_template(mut template: &str) -> Vec<TemplatePart<'_>> {
                 &template[first.len_utf8()..],
             ),
         };
-        parts.push(part);
-    }
-    parts
+        Some(part)
+    })
 }
 
 /// Returns a unit of `date_trunc` within which every local time has the same text for `template`.
 pub(crate) fn find_template_unit(template: &str) -> &'static str {
-    let rank_part = |part: &TemplatePart| match *part {
+    let rank_part = |part: TemplatePart| match part {
         TemplatePart::Field { pattern, .. } => match pattern {
             "HH24" | "HH12" | "HH" | "AM" | "PM" | "A." | "P." => 1,
             "MI" => 2,
@@ -137,7 +136,7 @@ pub(crate) fn find_template_unit(template: &str) -> &'static str {
         TemplatePart::Literal(_) => 0,
     };
     ["day", "hour", "minute", "microsecond"]
-        [split_template(template).iter().map(rank_part).max().unwrap_or(0)]
+        [split_template(template).map(rank_part).max().unwrap_or(0)]
 }
 
 /// A pattern is in upper or lower case, and that of a name can also be capitalized.
@@ -225,7 +224,7 @@ fn fill_template(
             })
         }
     };
-    let text = split_template(template).into_iter().map(format_part).collect::<SqlResult<_>>()?;
+    let text = split_template(template).map(format_part).collect::<SqlResult<_>>()?;
     Ok(if template.is_empty() { Value::Null } else { Value::Text(text) })
 }
 

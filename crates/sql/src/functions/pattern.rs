@@ -3,6 +3,7 @@
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::builtin::{Arguments, declare_builtins};
+use crate::check_parsing_allocation;
 
 declare_builtins! {
     like_escape(Text, Text) -> Text = Rows(convert_like_escapes);
@@ -33,6 +34,10 @@ fn convert_like_escapes(row: &Arguments) -> SqlResult<Value> {
             '\\' => pattern.push_str("\\\\"),
             _ => pattern.push(character),
         }
+    }
+    // Arrow compiles a pattern with inner wildcards to a regular expression.
+    if pattern.trim_matches('%').contains(['%', '_', '\\']) {
+        check_parsing_allocation(pattern.len())?;
     }
     Ok(Value::Text(pattern))
 }

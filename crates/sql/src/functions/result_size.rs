@@ -103,6 +103,13 @@ pub fn check_allocation(size: usize) -> SqlResult<PendingAllocation> {
     Ok(PendingAllocation(required_size))
 }
 
+/// Does the same for the tokens, the syntax tree or the automaton of a text of `length` bytes.
+pub fn check_parsing_allocation(length: usize) -> SqlResult<PendingAllocation> {
+    /// With [`COPY_COUNT`], the size of the nodes that one byte of a pattern or a name can become.
+    const PARSED_SIZE_PER_BYTE: usize = 64;
+    check_allocation(length.saturating_mul(PARSED_SIZE_PER_BYTE))
+}
+
 /// Like [`check_allocation`], but waits up to [`PENDING_TIMEOUT`] if `size` can fit once the pending allocations end.
 fn wait_for_allocation(size: usize) -> SqlResult<PendingAllocation> {
     let mut start_time = None;
@@ -172,7 +179,7 @@ pub fn split_by_size(sizes: impl IntoIterator<Item = usize>) -> Vec<RowSlice> {
             slices.push(std::mem::replace(&mut last, RowSlice { offset, row_count: 0, size: 0 }));
         }
         last.row_count += 1;
-        last.size += size;
+        last.size = last.size.saturating_add(size);
     }
     slices.push(last);
     slices

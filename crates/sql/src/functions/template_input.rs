@@ -24,7 +24,7 @@ fn parse_local_time(row: &Arguments) -> SqlResult<i64> {
     let (mut rest, mut fields) = (row.get_text(0), Fields::new());
     let describe_error =
         |error: ParseError| error.describe_error(ColumnType::Timestamp, row.get_text(0));
-    let mut parts = split_template(row.get_text(1)).into_iter().peekable();
+    let mut parts = split_template(row.get_text(1)).peekable();
     while let Some(part) = parts.next().filter(|_| !rest.trim_ascii().is_empty()) {
         match part {
             TemplatePart::Literal(text) => {

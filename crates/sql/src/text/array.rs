@@ -5,6 +5,7 @@ use itertools::Itertools;
 use rumordb_types::{ColumnType, ElementType, SqlError, SqlResult, SqlState, Value};
 
 use crate::cast::format_array;
+use crate::functions::result_size::ResultSize;
 use crate::{TimeZone, format_value};
 
 /// Returns the elements of `{a,"b c",NULL}`.
@@ -24,7 +25,9 @@ pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
         .and_then(|rest| rest.strip_suffix('}'))
         .ok_or_else(build_error)?;
     let (mut elements, mut characters) = (Vec::new(), content.trim_ascii().chars().peekable());
+    let total_size = ResultSize::default();
     while characters.peek().is_some() {
+        total_size.add_bytes(size_of::<String>())?;
         // `significant_length` excludes trailing spaces outside quotes.
         let (mut element, mut significant_length, mut is_in_quotes, mut was_quoted) =
             (String::new(), 0, false, false);

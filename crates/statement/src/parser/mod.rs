@@ -180,6 +180,7 @@ pub fn parse_statement_of_query(sql: &str) -> SqlResult<std::sync::Arc<ast::Stat
 
 /// Parses the name of a table that a function has got as text.
 pub fn parse_object_name(text: &str) -> SqlResult<ast::ObjectName> {
+    let _allocation = rumordb_sql::check_parsing_allocation(text.len())?;
     parse_tokens(tokenize_sql(text)?, |parser| parser.parse_object_name(false))
 }
 

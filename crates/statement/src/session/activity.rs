@@ -15,6 +15,7 @@ use rumordb_types::{SqlResult, SqlState};
 
 use super::{BatchStream, BlockState, PreparedStatement, Session, Settings};
 use crate::node::Node;
+use crate::plan::Plan;
 use crate::principal::Principal;
 use crate::system::{self, ConnectionState, RoleFilter, Signal, StatementRecord};
 
@@ -31,7 +32,7 @@ pub(super) struct ActivityReporter {
 
 struct RunningStatement {
     start_time: Instant,
-    is_direct: bool,
+    plan: Arc<Plan>,
     row_count: Option<i64>,
     usages: Vec<QueryUsage>,
 }
@@ -58,10 +59,15 @@ impl ActivityReporter {
         }
     }
 
+    /// Returns the plan of the running statement.
+    pub fn get_plan(&self) -> Option<&Arc<Plan>> {
+        self.statement.as_ref().map(|statement| &statement.plan)
+    }
+
     fn finish_statement(&mut self, error: Option<SqlState>) {
         let Some(statement) = self.statement.take() else { return };
         let duration = statement.start_time.elapsed();
-        if statement.is_direct && duration < MIN_DIRECT_STATEMENT_DURATION {
+        if statement.plan.is_direct() && duration < MIN_DIRECT_STATEMENT_DURATION {
             return;
         }
         let activity = self.connection.activity.lock().clone();
@@ -110,7 +116,7 @@ impl Session {
         let plan = statement.get_plan();
         self.activity.statement = Some(RunningStatement {
             start_time: Instant::now(),
-            is_direct: plan.is_direct(),
+            plan: plan.clone(),
             row_count: None,
             usages: Vec::new(),
         });
@@ -128,6 +134,9 @@ impl Session {
 
     /// Reports that the running statement, with any implicit commit, has ended or failed with `error`.
     pub fn report_statement_end(&mut self, error: Option<SqlState>) {
+        if let Some((plan, state)) = self.activity.get_plan().zip(error) {
+            self.audit_failure(&plan.text, state);
+        }
         self.activity.finish_statement(error);
     }
 

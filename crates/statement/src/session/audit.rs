@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use super::{Outcome, Session};
+use super::Session;
 use crate::audit_log::{AuditRecord, redact_statement};
 use crate::node::Node;
 use crate::parser::{BackupCall, ControlStatement, StoreStatement};
@@ -14,12 +14,9 @@ use crate::plan::{Plan, PlanKind};
 /// The text of a denied statement is redacted on a network thread, and waits in a long queue.
 const MAX_DENIED_TEXT_BYTES: usize = 1024;
 
-/// Returns whether the session must call [`Session::audit_statement`] after `plan` has returned `result`.
-pub(super) fn is_audited(plan: &PlanKind, result: &SqlResult<Outcome>) -> bool {
-    match result {
-        Err(error) => error.state == SqlState::INSUFFICIENT_PRIVILEGE,
-        Ok(_) => is_transactional_change(plan) || is_immediate_command(plan),
-    }
+/// Returns whether the session must call [`Session::audit_statement`] after `plan` has succeeded.
+pub(super) fn is_audited(plan: &PlanKind) -> bool {
+    is_transactional_change(plan) || is_immediate_command(plan)
 }
 
 fn is_transactional_change(plan: &PlanKind) -> bool {
@@ -28,7 +25,7 @@ fn is_transactional_change(plan: &PlanKind) -> bool {
 }
 
 fn is_immediate_command(plan: &PlanKind) -> bool {
-    use ControlStatement::{Backup, Bootstrap, ChangeLayout, DiscardVoidCommits, Purge, Vacuum};
+    use ControlStatement::{Backup, Bootstrap, ChangeLayout, DiscardVoidCommits, Purge};
     matches!(
         plan,
         PlanKind::Control(
@@ -37,7 +34,6 @@ fn is_immediate_command(plan: &PlanKind) -> bool {
                 | ChangeLayout(_)
                 | DiscardVoidCommits(_)
                 | Purge(_)
-                | Vacuum(_)
         )
     )
 }
@@ -63,31 +59,52 @@ impl Session {
         }
     }
 
-    /// Records `plan`, which has ended with `error` or succeeded. The transaction had `mutation_count` mutations before it.
+    /// Records the statement `text` if it has failed with `state` for lack of a privilege.
+    pub(super) fn audit_failure(&self, text: &str, state: SqlState) {
+        if let Some(log) = &self.node.audit_log
+            && state == SqlState::INSUFFICIENT_PRIVILEGE
+        {
+            let text = redact_statement(&text[..text.floor_char_boundary(MAX_DENIED_TEXT_BYTES)]);
+            let record = self.build_audit_record("denied", Some(text));
+            log.record_access(AuditRecord { error: Some(state.to_string()), ..record });
+        }
+    }
+
+    /// Records `plan`, which has succeeded. The transaction had `mutation_count` mutations before it.
     pub(super) async fn audit_statement(
         &mut self,
         plan: Arc<Plan>,
-        error: Option<&SqlError>,
         mutation_count: usize,
     ) -> SqlResult<()> {
-        let Some(log) = self.node.audit_log.clone() else { return Ok(()) };
-        if let Some(error) = error {
-            let text = redact_statement(
-                &plan.text[..plan.text.floor_char_boundary(MAX_DENIED_TEXT_BYTES)],
-            );
-            let record = self.build_audit_record("denied", Some(text));
-            log.record_access(AuditRecord { error: Some(error.state.to_string()), ..record });
-            return Ok(());
+        if is_immediate_command(&plan.kind) {
+            return self.audit_running_statement("command").await;
         }
-        let is_immediate = is_immediate_command(&plan.kind);
-        let text = self.node.run_planning(move || Ok(redact_statement(&plan.text))).await?;
-        if is_immediate {
-            log.record_changes(vec![self.build_audit_record("command", Some(text))]).await;
-        } else if self.transaction.writes.get_mutation_count() > mutation_count {
-            let record = self.build_audit_record("change", Some(text));
+        if self.node.audit_log.is_some()
+            && self.transaction.writes.get_mutation_count() > mutation_count
+        {
+            let record = self.build_statement_record("change", plan).await?;
             self.scope.audit_records.push((mutation_count, record));
         }
         Ok(())
+    }
+
+    /// Makes a record of the client's running statement durable, for an effect outside its transaction.
+    pub(super) async fn audit_running_statement(&mut self, event: &'static str) -> SqlResult<()> {
+        if let Some((log, plan)) =
+            self.node.audit_log.clone().zip(self.activity.get_plan().cloned())
+        {
+            log.record_changes(vec![self.build_statement_record(event, plan).await?]).await;
+        }
+        Ok(())
+    }
+
+    async fn build_statement_record(
+        &mut self,
+        event: &'static str,
+        plan: Arc<Plan>,
+    ) -> SqlResult<AuditRecord> {
+        let text = self.node.run_planning(move || Ok(redact_statement(&plan.text))).await?;
+        Ok(self.build_audit_record(event, Some(text)))
     }
 
     /// Makes the `records` of the transaction durable. That precedes its commit, so none is committed without them.

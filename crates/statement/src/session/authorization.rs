@@ -3,6 +3,8 @@
 //! Roles share cached plans, so a plan holds no decision. A check uses the node's newest catalog,
 //! never a transaction's own, so a revocation also applies to open transactions.
 
+use std::sync::Arc;
+
 use rumordb_catalog::{
     AccessControl, CatalogTable, DatabasePrivilege, Privilege, RoleId, SchemaId, SchemaPrivilege,
 };
@@ -14,6 +16,16 @@ use crate::parser::ControlStatement;
 use crate::plan::query::BoundQuery;
 use crate::plan::{ConflictAction, PlanKind};
 use crate::principal::Principal;
+
+/// The privileges that a query needs while it returns rows.
+pub struct QueryReads {
+    /// The roles that read a system table which only superusers may read.
+    system_readers: Vec<Principal>,
+    /// The relations on whose schemas the session needs `USAGE`.
+    named: Vec<Arc<CatalogTable>>,
+    /// The relations at any depth, each with the role that needs `SELECT` on it.
+    tables: Vec<(Arc<CatalogTable>, Principal)>,
+}
 
 impl Session {
     /// Checks what `plan` does besides running queries.
@@ -70,27 +82,57 @@ impl Session {
         self.require_privileges(table, privileges)
     }
 
-    /// Checks every table and view that `query` reads.
-    pub(super) fn authorize_query(&self, query: &BoundQuery) -> SqlResult<()> {
+    /// Checks every table and view that `query` reads, and keeps them for [`Self::take_query_reads`].
+    pub(super) fn authorize_query(&mut self, query: &BoundQuery) -> SqlResult<()> {
         self.check_till_query(query)?;
+        let relations = &query.relations;
+        let mut system_readers = Vec::new();
         for (table, _) in query.system_tables.iter().filter(|(table, _)| !table.is_public()) {
-            let reads = query.relations.system_reads.iter().filter(|read| read.0 == *table);
-            let mut readers = reads.map(|(_, reader)| reader);
-            for reader in
-                [readers.next().unwrap_or(self.get_principal())].into_iter().chain(readers)
-            {
-                self.require_permission(
-                    reader,
-                    |access| reader.is_superuser(access),
-                    |_| "permission denied: only a superuser can read this system table".into(),
-                )?;
-            }
+            let reads = relations.system_reads.iter().filter(|read| read.0 == *table);
+            let mut readers = reads.map(|(_, reader)| reader.clone());
+            system_readers.push(readers.next().unwrap_or_else(|| self.get_principal().clone()));
+            system_readers.extend(readers);
         }
-        let mut named = query.relations.named.values().chain(&query.relations.body_relations);
-        named.try_for_each(|table| self.require_schema_usage(table))?;
-        let mut reads = query.relations.reads.iter();
-        reads.try_for_each(|(table, reader)| {
-            self.require_privilege_of(reader, table, Privilege::Select)
+        let named = relations.named.values().chain(&relations.body_relations).cloned().collect();
+        let reads = QueryReads { system_readers, named, tables: relations.reads.clone() };
+        self.authorize_reads(&reads, |table| table)?;
+        self.query_reads = Some(reads.into());
+        Ok(())
+    }
+
+    /// Returns what the last query of the last statement reads, if that statement has run one.
+    pub fn take_query_reads(&mut self) -> Option<Arc<QueryReads>> {
+        self.query_reads.take()
+    }
+
+    /// Checks `reads` again, with the present owners of their tables, before a running query returns more rows.
+    pub fn authorize_further_rows(&self, reads: &QueryReads) -> SqlResult<()> {
+        let newest = self.node.replication.get_storage().get_catalog();
+        // A transaction with DDL can have changed an owner itself.
+        let catalog = self.scope.catalog.as_deref().unwrap_or(&newest);
+        self.authorize_reads(reads, |table| {
+            let is_same = |other: &&Arc<CatalogTable>| other.privilege_id == table.privilege_id;
+            (catalog.find_relation(&table.name).filter(is_same))
+                .or_else(|| catalog.list_tables().find(is_same))
+                .unwrap_or(table)
+        })
+    }
+
+    fn authorize_reads<'a>(
+        &self,
+        reads: &'a QueryReads,
+        find_table: impl Fn(&'a Arc<CatalogTable>) -> &'a Arc<CatalogTable>,
+    ) -> SqlResult<()> {
+        for reader in &reads.system_readers {
+            self.require_permission(
+                reader,
+                |access| reader.is_superuser(access),
+                |_| "permission denied: only a superuser can read this system table".into(),
+            )?;
+        }
+        reads.named.iter().try_for_each(|table| self.require_schema_usage(table))?;
+        reads.tables.iter().try_for_each(|(table, reader)| {
+            self.require_privilege_of(reader, find_table(table), Privilege::Select)
         })
     }
 

@@ -56,6 +56,7 @@ impl Session {
     }
 
     async fn commit_conflict_deletion(&mut self, ids: &[u128]) -> SqlResult<()> {
+        self.audit_running_statement("change").await?;
         let mutations = vec![build_conflict_deletion(ids)];
         self.prepare_client_commit(false).await;
         let token = self.token.clone();

@@ -16,17 +16,16 @@ use rumordb_types::{SqlError, SqlResult, SqlState, VersionVector};
 
 use super::bulk::measure_batch;
 use super::outcome::BatchStream;
-use super::{Arguments, Outcome, RowSource, Rows, Session};
+use super::{Arguments, Outcome, QueryReads, RowSource, Rows, Session};
 use crate::parser::{CursorDeclaration, FetchStatement};
-use crate::plan::query::BoundQuery;
 
 /// The open cursors of a session, by name.
 #[derive(Default)]
 pub(super) struct Cursors(HashMap<String, Cursor>);
 
 struct Cursor {
-    /// The query without its plan. Each `FETCH` needs its privileges.
-    query: BoundQuery,
+    /// Each `FETCH` needs these privileges.
+    reads: Option<Arc<QueryReads>>,
     columns: Arc<[ResultColumn]>,
     /// The rest of the last batch that was taken from `batches`.
     pending: Option<RecordBatch>,
@@ -105,13 +104,12 @@ impl Session {
         }
         let Rows { columns, source, .. } = self.run_query(query, arguments, Vec::new()).await?;
         let batches = self.node.run_stream(source.into_stream());
-        let query = self.bind_query(query.clone(), arguments.clone(), Vec::new()).await?;
-        let query = BoundQuery { plan: Default::default(), ..query };
+        let reads = self.take_query_reads();
         let savepoint_count = self.scope.get_savepoint_count();
         let lifetime = if *is_holdable { Lifetime::Holdable } else { Lifetime::Transaction };
         let _cut_pin = self.scope.cut_pin.clone();
         let cursor =
-            Cursor { query, columns, pending: None, batches, savepoint_count, lifetime, _cut_pin };
+            Cursor { reads, columns, pending: None, batches, savepoint_count, lifetime, _cut_pin };
         self.cursors.0.insert(name.to_owned(), cursor);
         Ok(Outcome::Completed("DECLARE CURSOR".to_owned()))
     }
@@ -123,7 +121,8 @@ impl Session {
             let message = format!("cursor \"{name}\" does not exist");
             SqlError::new(SqlState::INVALID_CURSOR_NAME, message)
         })?;
-        self.authorize_query(&cursor.query)?;
+        cursor.reads.iter().try_for_each(|reads| self.authorize_further_rows(reads))?;
+        self.query_reads.clone_from(&cursor.reads);
         let columns = cursor.columns.clone();
         let build_rows = |batches| {
             Outcome::Rows(Rows { columns, source: RowSource::Stream(batches), command: "FETCH" })

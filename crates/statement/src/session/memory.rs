@@ -16,10 +16,16 @@ const FREE_MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Waits until the process can grow by `byte_count`, or fails with SQLSTATE 53200. The pool does not
 /// tell that, because caches, merges and replication use memory beside it.
 pub(super) async fn wait_for_free_memory(node: &Node, byte_count: usize) -> SqlResult<()> {
+    let has_room = || {
+        byte_count <= EXEMPT_BYTES || node.engine.get_executor().measure_free_memory() >= byte_count
+    };
+    poll_for_memory(byte_count, has_room).await
+}
+
+/// Waits until `has_room` returns true for a statement that needs `byte_count`, or fails with SQLSTATE 53200.
+pub async fn poll_for_memory(byte_count: usize, has_room: impl Fn() -> bool) -> SqlResult<()> {
     let wait = async {
-        while byte_count > EXEMPT_BYTES
-            && node.engine.get_executor().measure_free_memory() < byte_count
-        {
+        while !has_room() {
             tokio::time::sleep(FREE_MEMORY_POLL_INTERVAL).await;
         }
     };

@@ -101,8 +101,10 @@ use crate::plan::{Bindings, InsertSource, Plan, PlanKind};
 use crate::principal::Principal;
 use crate::values::Argument;
 
+pub use authorization::QueryReads;
 pub use backup::describe_backup_call;
 pub use control::describe_show;
+pub use memory::poll_for_memory;
 pub use outcome::{BatchStream, Notice, Outcome, RowSource, Rows};
 pub use parquet_export::encode_parquet;
 pub use preparation::{PreparedStatement, UnparsedStatement};
@@ -141,6 +143,7 @@ pub struct Session {
     transaction: Transaction,
     scope: TransactionScope,
     cursors: cursor::Cursors,
+    query_reads: Option<Arc<QueryReads>>,
     read_set: ReadSet,
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
@@ -194,6 +197,7 @@ impl Session {
             transaction: Transaction::default(),
             scope: TransactionScope::default(),
             cursors: cursor::Cursors::default(),
+            query_reads: None,
             read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
             message_time: DateTime::UNIX_EPOCH,
             notices: Vec::new(),
@@ -223,6 +227,7 @@ impl Session {
         }
         self.start_snapshot();
         self.missing_ddl.unanswered_nodes = None;
+        self.query_reads = None;
         if let Some((_, reads_rows)) = find_write_target(&statement.get_plan().kind) {
             self.node.replication.check_serving()?;
             self.pin_cuts();
@@ -238,10 +243,8 @@ impl Session {
             let mutation_count = self.transaction.writes.get_mutation_count();
             let savepoint = matches!(plan.kind, PlanKind::Ddl(_)).then(|| self.create_savepoint());
             let result = self.execute_plan(&plan, &arguments).await;
-            if audit::is_audited(&plan.kind, &result) {
-                let error = result.as_ref().err().cloned();
-                Box::pin(self.audit_statement(plan.clone(), error.as_ref(), mutation_count))
-                    .await?;
+            if result.is_ok() && audit::is_audited(&plan.kind) {
+                Box::pin(self.audit_statement(plan.clone(), mutation_count)).await?;
             }
             match result {
                 Err(error) if retry.allows_write_restart(&error) => {

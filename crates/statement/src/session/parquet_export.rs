@@ -27,6 +27,8 @@ const ROW_GROUP_ROW_COUNT: usize = 1 << 18;
 /// The limit of the texts and byte strings of a batch with several rows.
 const BATCH_BYTES: usize = 4 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
+/// The dictionary and the Zstandard context of a column take about 150 KiB, so a wider file has neither.
+const MAX_NARROW_COLUMN_COUNT: usize = 100;
 
 /// The consecutive parts of a file.
 pub type FileChunks = BoxStream<'static, SqlResult<Vec<u8>>>;
@@ -121,8 +123,14 @@ fn create_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>, ParquetError
     let root = Type::group_type_builder("schema")
         .with_fields(columns.map(annotate_uuid).try_collect()?)
         .build()?;
+    let is_wide = schema.fields().len() > MAX_NARROW_COLUMN_COUNT;
     let properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_compression(if is_wide {
+            Compression::LZ4_RAW
+        } else {
+            Compression::ZSTD(ZstdLevel::default())
+        })
+        .set_dictionary_enabled(!is_wide)
         .set_statistics_enabled(EnabledStatistics::Chunk);
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())

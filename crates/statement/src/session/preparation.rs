@@ -175,6 +175,20 @@ impl Session {
     pub async fn prepare_statement(
         &mut self,
         sql: &str,
+        statement: UnparsedStatement,
+    ) -> SqlResult<PreparedStatement> {
+        let text = &sql[statement.lexed.range.clone()];
+        let result = self.plan_statement(sql, statement).await;
+        // The failure of a running `PREPARE` is recorded at its end.
+        if let (Err(error), None) = (&result, self.activity.get_plan()) {
+            self.audit_failure(text, error.state);
+        }
+        result
+    }
+
+    async fn plan_statement(
+        &mut self,
+        sql: &str,
         UnparsedStatement { lexed, mut parsing_share }: UnparsedStatement,
     ) -> SqlResult<PreparedStatement> {
         self.wait_for_parsing_memory(lexed.token_count, &mut parsing_share).await?;

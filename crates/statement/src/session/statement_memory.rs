@@ -24,6 +24,7 @@ pub type MemoryShare = Option<OwnedSemaphorePermit>;
 pub struct StatementMemory {
     parsing: Arc<Semaphore>,
     prepared: Arc<Semaphore>,
+    unnamed: Arc<Semaphore>,
     /// The size of each.
     kib_count: usize,
 }
@@ -32,8 +33,8 @@ impl StatementMemory {
     /// Returns the budgets of a node whose queries share `memory_limit` bytes.
     pub fn new(memory_limit: usize) -> Self {
         let kib_count = (memory_limit / 4 / 1024).min(u32::MAX as usize);
-        let [parsing, prepared] = [(); 2].map(|()| Arc::new(Semaphore::new(kib_count)));
-        Self { parsing, prepared, kib_count }
+        let [parsing, prepared, unnamed] = [(); 3].map(|()| Arc::new(Semaphore::new(kib_count)));
+        Self { parsing, prepared, unnamed, kib_count }
     }
 
     /// Waits until `token_count` tokens may be parsed. A statement above the budget is parsed alone.
@@ -55,6 +56,16 @@ impl StatementMemory {
             .map_or_else(|| self.reserve_prepared(byte_count).map(Arc::new), Ok)?;
         *current = Arc::downgrade(&share);
         Ok(share)
+    }
+
+    /// Reserves `byte_count` bytes for the unnamed statement of a connection, if there is room.
+    pub fn reserve_unnamed(&self, byte_count: usize) -> Option<MemoryShare> {
+        /// The memory of a connection includes a statement of this size.
+        const EXEMPT_BYTES: usize = 16 << 10;
+        if byte_count <= EXEMPT_BYTES {
+            return Some(None);
+        }
+        self.unnamed.clone().try_acquire_many_owned(byte_count.div_ceil(1024) as u32).ok().map(Some)
     }
 
     /// Reserves `byte_count` bytes for a prepared statement or a portal, or fails with SQLSTATE 53200.

@@ -26,12 +26,11 @@ impl Session {
                 }
                 self.vacuum_recycle_bin().await?;
                 self.join_client_writes().await;
-                erase_deleted_values(
-                    &self.node.maintenance,
-                    &self.token,
-                    !rewritten_tables.is_empty(),
-                )
-                .await?
+                let is_full = !rewritten_tables.is_empty();
+                let warnings =
+                    erase_deleted_values(&self.node.maintenance, &self.token, is_full).await?;
+                self.audit_running_statement("command").await?;
+                warnings
             }
         };
         warnings.into_iter().for_each(|message| self.add_warning(SqlState::WARNING, message));

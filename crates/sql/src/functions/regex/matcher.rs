@@ -20,6 +20,7 @@ use rumordb_types::{SqlError, SqlResult};
 use smallvec::SmallVec;
 
 use super::translation::build_syntax_error;
+use crate::functions::result_size::ResultSize;
 
 /// Bounds the recursion over a concatenation, and the memory of its automata.
 const MAX_PART_COUNT: usize = 250;
@@ -60,7 +61,8 @@ impl Matcher {
             .build()
             .map_err(build_syntax_error)?;
         let tree = Parser::new().parse(pattern).map_err(build_syntax_error)?;
-        Ok(Self { regex, root: Compiler { pattern, part_count: 0 }.compile_node(&tree)? })
+        let mut compiler = Compiler { pattern, part_count: 0, automaton_size: Default::default() };
+        Ok(Self { regex, root: compiler.compile_node(&tree)? })
     }
 
     pub(super) fn get_pattern(&self) -> &str {
@@ -277,6 +279,7 @@ impl Summary {
 struct Compiler<'a> {
     pattern: &'a str,
     part_count: usize,
+    automaton_size: ResultSize,
 }
 
 impl Compiler<'_> {
@@ -385,6 +388,7 @@ impl Compiler<'_> {
         }
         let config = DFA::config().match_kind(MatchKind::All).skip_cache_capacity_check(true);
         let nfa = NFA::new(pattern).map_err(build_syntax_error)?;
+        self.automaton_size.add_bytes(nfa.memory_usage())?;
         let automaton = DFA::builder()
             .configure(config.unicode_word_boundary(true))
             .build_from_nfa(nfa)

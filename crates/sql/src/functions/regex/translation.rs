@@ -9,6 +9,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use crate::functions::letter_case::{
     ALPHANUMERIC_CLASS, convert_to_lowercase, convert_to_uppercase,
 };
+use crate::{check_allocation, check_parsing_allocation};
 
 #[rustfmt::skip]
 const CHARACTER_ESCAPES: [(char, char); 9] = [
@@ -68,7 +69,10 @@ pub(super) fn translate_pattern(
         pattern = rest;
     }
     let (mut regex, mut characters) = (String::new(), pattern.chars());
+    // The translation can be hundreds of times longer than the pattern.
+    check_parsing_allocation(pattern.len())?;
     while let Some(character) = characters.next() {
+        check_allocation(regex.len())?;
         let rest = characters.as_str();
         regex += &match character {
             _ if options.is_literal || !character.is_ascii() || character.is_ascii_alphabetic() => {
@@ -96,6 +100,9 @@ pub(super) fn translate_pattern(
             _ => character.into(),
         };
     }
+    /// A Unicode class, whose ranges take several KiB, counts as a text of this length.
+    const CLASS_LENGTH: usize = 48;
+    check_parsing_allocation(regex.len() + CLASS_LENGTH * regex.matches(r"\p{").count())?;
     Ok(regex)
 }
 

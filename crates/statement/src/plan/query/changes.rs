@@ -137,7 +137,12 @@ impl ChangeExpander<'_> {
         self.relations.named.insert(table.name.clone(), table.clone());
         self.relations.reads.push((table.clone(), self.context.principal.clone()));
         self.relations.tables.push((table, None));
-        parser::parse_query(&query)
+        let mut query = parser::parse_query(&query)?;
+        let _ = ast::visit_relations_mut(&mut query, |name| {
+            rumordb_sql::mark_as_resolved(name);
+            ControlFlow::<()>::Continue(())
+        });
+        Ok(query)
     }
 
     fn resolve_table(&self, text: &str) -> SqlResult<Arc<CatalogTable>> {

@@ -9,10 +9,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, TableFactor, VisitMut, VisitorMut};
-use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, CatalogView, FUNCTION_NAME_SUFFIX};
-use rumordb_sql::{FunctionBody, SqlFunction};
+use rumordb_sql::{FunctionBody, SqlFunction, is_resolved, mark_as_resolved};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::views::{Relations, ViewExpander};
@@ -20,13 +19,6 @@ use crate::parser::parse_function;
 use crate::parser::syntax::{self, TableName};
 use crate::plan::NameScope;
 use crate::plan::names::TEMPORARY_SCHEMA_ALIAS;
-
-/// Marks the name in a call that is resolved to a function of the catalog. No SQL text has this span.
-/// The name itself must stay, because the binder tries the built-in function first.
-const RESOLVED_CALL_SPAN: Span = Span {
-    start: Location { line: u64::MAX, column: 0 },
-    end: Location { line: u64::MAX, column: 0 },
-};
 
 /// The functions that a call can mean.
 #[derive(Clone, Copy, PartialEq)]
@@ -167,7 +159,7 @@ impl Relations {
     /// Returns the function to which the call with `name` is resolved. An equal name in another
     /// definition of the same query does not count.
     pub(super) fn find_function(&self, name: &ast::ObjectName) -> Option<&SqlFunction> {
-        name.0.last()?.as_ident().filter(|part| part.span == RESOLVED_CALL_SPAN)?;
+        let name = Some(name).filter(|name| is_resolved(name))?;
         Some(&self.functions.get(&name.to_string())?.1)
     }
 }
@@ -208,10 +200,9 @@ impl ViewExpander<'_> {
             entries.insert(text, entry.clone());
         }
         caller.visit_calls(|name| {
-            if entries.contains_key(&name.to_string())
-                && let Some(ast::ObjectNamePart::Identifier(part)) = name.0.last_mut()
-            {
-                part.span = RESOLVED_CALL_SPAN;
+            // The name itself must stay, because the binder tries the built-in function first.
+            if entries.contains_key(&name.to_string()) {
+                mark_as_resolved(name);
             }
         });
         Ok(entries.into_values().collect())

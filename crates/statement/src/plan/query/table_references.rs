@@ -21,6 +21,7 @@ pub(super) fn visit_table_references(
 pub(super) fn set_table_name(factor: &mut TableFactor, schema: &str, table: &str) {
     if let TableFactor::Table { name, .. } = factor {
         *name = [schema, table].map(|part| Ident::with_quote('"', part)).to_vec().into();
+        rumordb_sql::mark_as_resolved(name);
     }
 }
 

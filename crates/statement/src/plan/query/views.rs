@@ -12,7 +12,9 @@ use itertools::Itertools;
 use rumordb_catalog::{
     CatalogTable, CatalogView, PUBLIC_SCHEMA, Privilege, RelationName, SchemaPrivilege,
 };
-use rumordb_sql::{BARRIER_MARKER, FENCE_MARKER, SqlFunction, set_query_zone};
+use rumordb_sql::{
+    BARRIER_MARKER, FENCE_MARKER, RESOLVED_SCHEMA_PREFIX, SqlFunction, set_query_zone,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::QueryContext;
@@ -25,9 +27,6 @@ use crate::plan::{NameScope, build_undefined_table_error};
 use crate::principal::Principal;
 use crate::system::SystemTable;
 use crate::{BuiltinCatalog, parser};
-
-/// Followed by an index, the schema of a resolved table.
-const RESOLVED_SCHEMA_PREFIX: &str = "pg_resolved_";
 
 /// The columns of a table as a view knows them: each name with its current index, unless it is dropped.
 type ViewColumns = Vec<(String, Option<usize>)>;
@@ -279,21 +278,26 @@ impl ViewExpander<'_> {
             (self.context, self.materialized_owner.clone());
         let principal = owner.as_ref().unwrap_or(principal);
         let catalog = &name_scope.catalog;
-        let is_in_owner_view = (self.open_views.iter())
-            .filter_map(|name| catalog.find_relation(name)?.view.as_ref())
-            .any(|view| view.has_owner_privileges);
+        let enclosing_views = (self.open_views.iter())
+            .filter_map(|name| catalog.find_relation(name).filter(|entry| !entry.is_function()))
+            .filter_map(|relation| relation.view.as_ref())
+            .collect_vec();
+        let is_in_owner_view = enclosing_views.iter().any(|view| view.has_owner_privileges);
         visit_table_references(query, |factor, name| {
-            let Some(relation) = name_scope.find_relation(&name) else {
-                self.record_system_read(&name, principal);
-                let schemas = &name_scope.search_path.schemas;
-                return resolve_builtin_table(factor, &name, schemas, name_scope.builtin_catalog);
-            };
+            let relation = name_scope.find_relation(&name);
             let is_independent_of_session = match name.schema {
-                Some(_) => !relation.is_temporary() || function.is_temporary(),
-                None => [function.sql_name.schema.as_str(), PUBLIC_SCHEMA]
-                    .iter()
-                    .find_map(|schema| catalog.find_relation_in(schema, &name.name))
-                    .is_some_and(|expected| expected.name == relation.name),
+                Some(_) => {
+                    relation.is_none_or(|relation| !relation.is_temporary())
+                        || function.is_temporary()
+                }
+                None => {
+                    let expected = [function.sql_name.schema.as_str(), PUBLIC_SCHEMA]
+                        .iter()
+                        .find_map(|schema| catalog.find_relation_in(schema, &name.name));
+                    // No search path replaces a table of `pg_catalog` by another built-in one.
+                    expected.map(|table| &table.name) == relation.map(|table| &table.name)
+                        && (relation.is_some() || name.name.starts_with("pg_"))
+                }
             };
             if is_in_owner_view && !is_independent_of_session {
                 return Err(SqlError::unsupported(format_args!(
@@ -301,6 +305,16 @@ impl ViewExpander<'_> {
                     function.name
                 ))
                 .with_hint("Qualify the table with its schema in the body of the function."));
+            }
+            let Some(relation) = relation else {
+                self.record_system_read(&name, principal);
+                let schemas = &name_scope.search_path.schemas;
+                return resolve_builtin_table(factor, &name, schemas, name_scope.builtin_catalog);
+            };
+            if !enclosing_views.is_empty()
+                && catalog.find_retired_relation(&relation.name).is_some()
+            {
+                return Err(SqlError::unsupported("a view of a table in system.recycle_bin"));
             }
             // The reader of a materialized view needs no `USAGE` on the schemas below it.
             self.relations.body_relations.extend(owner.is_none().then(|| relation.clone()));
