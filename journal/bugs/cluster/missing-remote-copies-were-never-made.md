@@ -6,10 +6,10 @@
 
 **Cause.** Only replicas made the missing copies, and the only replica of some partitions in the other region was down.
 
-**Fix.** While a partition has running replicas only in its own region, a node sends its unreleased commits from its log to a node of another region, with the messages of the remote mirror. `unreplicated_commits` counts them until then.
+**Fix.** While a partition has two replicas in its own region and the third is down, a node sends its replicated commits from its log to a node of another region, with the messages of the remote mirror. `unreplicated_commits` counts them until then.
 
-**What remains.** The first version also did this while a partition had no running replica at all. That saved the commits that five simulator scenarios lose on purpose to test seals, so those no longer tested anything.
-Such commits still count in `unreplicated_commits`, and get their remote copies when a replica returns.
+**What remains.** The first two versions also did this while a partition had no running replica, or only one. That saved the commits that many tests of seals lose on purpose, so those no longer tested anything.
+Such commits take two failed replicas. They count in `unreplicated_commits`, and get their remote copies when a replica returns.
 
 **Cost.** Those commits cross the link once more, within the rate limit of reconciliation.
 

@@ -1,8 +1,9 @@
 //! Makes the copies in another region that were missing at the acknowledgement of a commit.
 //!
-//! The replicas are those copies, unless a partition has running replicas only in this region. Until another
-//! returns, this node then sends its unreleased commits from its log to that of a node in another region. These
-//! are the commits of a suspension of the remote mirror, and all commits of a node that has none.
+//! The replicas are those copies, unless a partition has two in this region and its third is down. A commit then
+//! counts as replicated, and would still be lost with the region. So this node sends such commits from its log to
+//! that of a node in another region. They are the commits of a suspension of the remote mirror, and all commits
+//! of a node that has none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,7 +82,8 @@ impl Protocol {
         let own_holders = self.holders.iter().filter(|(id, _)| id.get_node() == context.node);
         let ranges = own_holders.filter_map(|(&origin, holder)| {
             let from = release.get_remote_sequence(origin);
-            let to = holder.held.find_contiguous_end(from);
+            let to =
+                holder.held.find_contiguous_end(from).min(release.get_replicated_sequence(origin));
             (from < to && holder.unreadable_sequence <= from).then_some(LogRange {
                 origin,
                 from,
