@@ -9,6 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_types::{HybridTimestamp, Mutation, SqlResult, TableId, VersionVector};
 
+use super::copy_sources::list_written_sources;
 use super::entry::Entry;
 use super::staging::remove_superseded_adoptions;
 use super::{Alteration, CATALOG_TABLE_ID, Catalog, CatalogTable, Permission, SchemaId};
@@ -19,7 +20,7 @@ impl Catalog {
     /// The rows of a new table get a generation with `nonce` if the table replaces another, or has one
     /// of the `dropped_names`. So they do not merge with those of an equal concurrent transaction.
     ///
-    /// Returns the *first loads*: the other tables with a private generation and rows.
+    /// Returns the *first loads*: the other tables with a private generation and rows, staged ones included.
     pub fn finish_transaction(
         &self,
         mutations: &mut Vec<Mutation>,
@@ -36,8 +37,11 @@ impl Catalog {
             .collect();
         let private_tables: BTreeSet<_> = private_generations.values().copied().collect();
 
-        // No cut holds the transaction's own rows, so they would be conflicts.
-        let ended: BTreeSet<_> = entries.iter().filter_map(Entry::find_ended_generation).collect();
+        // No cut holds the transaction's own rows, so they would be conflicts. A copy has their effect, so
+        // its source keeps them, and with them the conflicts that they cause.
+        let written_sources = list_written_sources(&entries);
+        let kept: BTreeSet<_> = written_sources.iter().map(|source| source.generation).collect();
+        let ended = &entries.iter().filter_map(Entry::find_ended_generation).collect() - &kept;
         mutations.retain(|mutation| {
             mutation.schema.id != CATALOG_TABLE_ID && !ended.contains(&mutation.schema.id)
         });
@@ -46,8 +50,11 @@ impl Catalog {
                 Arc::make_mut(&mut mutation.schema).id = table;
             }
         }
-        remove_superseded_adoptions(&mut entries);
-        self.remove_transient_objects(&mut entries, &private_tables);
+        remove_superseded_adoptions(&mut entries, &kept);
+        let kept_tables = collect_tables(&entries, |entry| {
+            entry.find_ended_generation().is_some_and(|id| kept.contains(&id))
+        });
+        self.remove_transient_objects(&mut entries, &private_tables, &kept_tables);
         clear_read_cuts(&mut entries, &private_tables);
         self.adopt_equal_columns(&mut entries, mutations);
 
@@ -58,6 +65,8 @@ impl Catalog {
         }) - &created;
         let truncated =
             collect_tables(&entries, |entry| matches!(entry, Entry::ReplaceGeneration { .. }));
+        let adopted: BTreeSet<_> =
+            entries.iter().filter_map(Entry::find_adopted_generation).collect();
         let mut first_loads = Vec::new();
         for table in self.list_tables().filter(|table| created.contains(&table.original_id)) {
             let id = table.original_id;
@@ -68,11 +77,13 @@ impl Catalog {
                 && table.has_generated_key()
                 && private_tables.contains(&id)
                 && !truncated.contains(&id);
-            if !starts_reload && mutations.iter().all(|mutation| mutation.schema.id != id) {
-                continue;
-            }
             let is_replacement = follows_drop
                 || self.names.list_objects(&table.name).any(|other| replaced.contains(&other));
+            if !starts_reload && mutations.iter().all(|mutation| mutation.schema.id != id) {
+                let is_staged = adopted.contains(&table.schema.id) && private_tables.contains(&id);
+                first_loads.extend((is_staged && !is_replacement).then(|| table.clone()));
+                continue;
+            }
             if !is_replacement {
                 if private_tables.contains(&id) {
                     first_loads.push(table.clone());
@@ -129,6 +140,7 @@ impl Catalog {
         &self,
         entries: &mut Vec<Entry>,
         private_tables: &BTreeSet<TableId>,
+        kept_tables: &BTreeSet<TableId>,
     ) {
         // After `IF NOT EXISTS`, the transaction has used a table that another has committed in its cut.
         let drops_committed_table = |entry: &Entry| match entry {
@@ -142,6 +154,7 @@ impl Catalog {
         };
         let mut tables = &collect_tables(entries, |entry| entry.get_definition().is_some())
             & &collect_tables(entries, |entry| entry.is_drop() && !drops_committed_table(entry));
+        tables.retain(|table| !kept_tables.contains(table));
         // The id of a replaced view stays in use, so its name must stay claimed.
         for id in entries.iter().filter_map(Entry::get_inherited_privilege_id) {
             tables.remove(&id);

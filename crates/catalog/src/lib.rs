@@ -17,6 +17,7 @@ mod built_indexes;
 mod checkpoints;
 mod commit_preparation;
 mod conflicts;
+mod copy_sources;
 mod definition;
 mod dump;
 mod entry;
@@ -56,6 +57,7 @@ pub use access::{
     PasswordVerifier, Permission, Privilege, RoleId, SchemaPrivilege,
 };
 pub use alteration::{Alteration, ColumnDrop, TableAlterations};
+pub use copy_sources::{ChangedIds, CopySource};
 pub use definition::{
     ColumnSpecification, IndexDefinition, TableDefinition, ViewQuery, build_internal_schema,
     validate_schema,
@@ -71,11 +73,11 @@ pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
 pub use recycle_bin::{Removal, RetiredGeneration, build_generation_purge};
 pub use renames::TableRename;
-pub use retention::{RetentionPeriod, RetentionPolicy};
+pub use retention::{RetentionPeriod, RetentionPolicy, list_tables_with_new_policy};
 pub use role_attributes::{AttributeChange, RoleAttribute, RoleAttributes};
 pub use schemas::{STORE_SCHEMA, SchemaId, TEMPORARY_SCHEMA_PREFIX};
 pub use staging::{
-    StagedChunk, build_staging_declaration, extend_column_drops, list_adopted_generations,
+    StagedChunk, build_staging_declaration, extend_read_cuts, list_adopted_generations,
 };
 pub use table::{CatalogTable, is_placeholder};
 pub use table_changes::TableChanges;
@@ -123,6 +125,11 @@ pub struct Catalog {
     swept_generations: OrdMap<TableId, VersionVector>,
     /// The `staging` generations that are not adopted, each with the commit that has declared it.
     staged_generations: OrdMap<TableId, CommitId>,
+    /// All generations that were ever staged.
+    stagings: OrdMap<TableId, Arc<staging::Staging>>,
+    /// The committed copies, by the generations and by the relations that they have replaced.
+    copied_generations: OrdMap<TableId, Arc<(CommitId, CopySource)>>,
+    copied_relations: OrdMap<TableId, Arc<(CommitId, CopySource)>>,
     /// The last commit of each origin that has a sweep.
     pub sweep_commits: VersionVector,
     /// The id of generation 0, for each later generation.

@@ -69,7 +69,8 @@ impl Catalog {
     pub(super) fn add_entry(&mut self, entry: &Arc<Entry>, commit: &EntryCommit) -> TableId {
         let (id, cut) = (entry.get_table_id(), &commit.cut);
         self.mark_table_changed(id);
-        let seen = entry.get_read_cut().unwrap_or(&commit.seen);
+        let extended_cut = self.extend_read_cut(entry, commit.id);
+        let seen = extended_cut.as_ref().or(entry.get_read_cut()).unwrap_or(&commit.seen);
         if let Some(commit) = commit.id {
             self.track_change(entry, commit, seen);
             if matches!(**entry, Entry::DropTable { .. }) {
@@ -90,7 +91,9 @@ impl Catalog {
             generations.iter().for_each(|&generation| self.sweep_generation(generation, frontier));
             commit.id.inspect(|id| self.sweep_commits.advance_origin(id.origin, id.sequence));
         } else if let Some(step) = entry.find_staging_step() {
-            self.apply_staging_step(step, commit.id);
+            self.apply_staging_step(step, entry, commit);
+        } else if let Some(source) = entry.find_copy_source() {
+            self.add_copy_source(source, commit.id);
         } else if let Some(generation) = entry.find_ended_generation() {
             self.end_generation(generation, seen);
         } else if !matches!(**entry, Entry::ChangeAccess(_)) && !entry.is_rename_annotation() {

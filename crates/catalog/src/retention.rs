@@ -6,7 +6,8 @@ use chrono::{DateTime, Days, Months, TimeDelta};
 use imbl::{OrdMap, OrdSet};
 use itertools::Itertools;
 use rumordb_types::{
-    ColumnDefinition, ColumnId, ColumnType, CommitId, SqlError, SqlResult, SqlState,
+    ColumnDefinition, ColumnId, ColumnType, CommitId, Mutation, SqlError, SqlResult, SqlState,
+    TableId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +98,14 @@ impl Catalog {
         };
         Ok((entry.build_mutation(), table.creation.clone()))
     }
+}
+
+/// Returns the tables that `mutations` give a policy, by the ids of their creations.
+pub fn list_tables_with_new_policy(mutations: &[Mutation]) -> Vec<TableId> {
+    let entries = mutations.iter().flat_map(Entry::parse_mutation).flatten();
+    let entries =
+        entries.filter(|entry| matches!(entry, Entry::ReplaceRetention { policy: Some(_), .. }));
+    entries.map(|entry| entry.get_table_id()).collect()
 }
 
 impl PolicyChanges {

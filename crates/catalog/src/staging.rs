@@ -3,8 +3,12 @@
 //! A first commit declares the generation. Any number of commits then fill it, and no statement of
 //! another session can name it. The transaction's own commit *adopts* it: it makes it the current one of
 //! its table, as a `TRUNCATE` does with an empty one. Without that commit, a sweep discards its rows.
+//!
+//! The rows count as written by the adoption. A cut can hold their commits without it, so a statement that
+//! stores what it has seen first [excludes](Catalog::exclude_staged_rows) those.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_types::{
@@ -14,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::Entry;
 use super::generations::derive_successor_id;
-use super::{ARCHIVE_TABLE_ID, Catalog, CatalogChange, CatalogTable};
+use super::{ARCHIVE_TABLE_ID, Catalog, CatalogChange, CatalogTable, EntryCommit};
 
 /// A change of the state of a staged generation.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -27,7 +31,35 @@ impl MetadataField for StagingStep {
     const TAG: MetadataTag = MetadataTag::StagingStep;
 }
 
-/// Marks a commit that writes a staged generation. It uses no name, so it never races with a rename.
+/// The id with which the table of a declared generation was created. Earlier releases omit it.
+#[derive(Serialize, Deserialize)]
+struct StagedTable(TableId);
+
+impl MetadataField for StagedTable {
+    const TAG: MetadataTag = MetadataTag::StagedTable;
+}
+
+/// The history of one staged generation.
+#[derive(Clone, Debug)]
+pub(super) struct Staging {
+    table: Option<TableId>,
+    declaration: CommitId,
+    /// The declaration with its dependencies, which include no chunk.
+    cut: VersionVector,
+    adoption: Option<CommitId>,
+}
+
+impl Staging {
+    fn exclude_rows(&self, cut: &mut VersionVector) {
+        if cut.contains_commit(self.declaration)
+            && self.adoption.is_none_or(|adoption| !cut.contains_commit(adoption))
+        {
+            cut.meet(&self.cut);
+        }
+    }
+}
+
+/// Marks a commit that writes a staged generation. It uses no name, so only its adoption races with a rename.
 #[derive(Serialize, Deserialize)]
 pub struct StagedChunk;
 
@@ -57,9 +89,14 @@ impl Entry {
     }
 }
 
-/// Returns the write that declares the staged `generation`. The commits of its rows must depend on it.
-pub fn build_staging_declaration(generation: TableId) -> Mutation {
-    StagingStep::Declare(generation).build_entry().build_mutation()
+/// Returns the write that declares the staged `generation` of the table that was created with the id
+/// `table`. The commits of its rows must depend on it.
+pub fn build_staging_declaration(generation: TableId, table: Option<TableId>) -> Mutation {
+    let mut entry = StagingStep::Declare(generation).build_entry();
+    if let (Entry::Annotation { metadata, .. }, Some(table)) = (&mut entry, table) {
+        metadata.insert_field(&StagedTable(table));
+    }
+    entry.build_mutation()
 }
 
 /// Returns the staged generations that `mutations` adopt.
@@ -68,8 +105,8 @@ pub fn list_adopted_generations(mutations: &[Mutation]) -> BTreeSet<TableId> {
     entries.filter_map(|entry| entry.find_adopted_generation()).collect()
 }
 
-/// Makes each `DROP COLUMN` in `mutations` have read `chunks`, if those fill the `generation` of its table.
-pub fn extend_column_drops(
+/// Makes the entries in `mutations` that remove `generation`, or a column of its table, have read its `chunks`.
+pub fn extend_read_cuts(
     mutations: &mut [Mutation],
     generation: TableId,
     chunks: &VersionVector,
@@ -83,10 +120,11 @@ pub fn extend_column_drops(
             continue;
         };
         for entry in &mut entries {
-            if let Entry::DropColumn { table, read_cut: Some(read_cut), .. } = entry
-                && *table == id
-            {
+            let is_removal = entry.find_ended_generation() == Some(generation)
+                || matches!(entry, Entry::DropColumn { table, .. } if *table == id);
+            if let Some(mut read_cut) = entry.get_read_cut().filter(|_| is_removal).cloned() {
                 read_cut.join(chunks);
+                entry.set_read_cut(Some(&read_cut));
             }
         }
         *mutation = Entry::build_batch_mutation(&entries);
@@ -119,19 +157,70 @@ impl Catalog {
         self.staged_generations.iter().map(|(&generation, &commit)| (generation, commit))
     }
 
-    pub(super) fn apply_staging_step(&mut self, step: StagingStep, commit: Option<CommitId>) {
+    /// Returns the commit that has adopted `generation`, unless an earlier release has declared that.
+    pub fn find_adoption(&self, generation: TableId) -> Option<CommitId> {
+        self.stagings.get(&generation).filter(|staging| staging.table.is_some())?.adoption
+    }
+
+    /// Removes the chunks of `generation` from `cut`, unless that has their adoption.
+    pub fn exclude_staged_rows(&self, generation: TableId, cut: &mut VersionVector) {
+        self.stagings.get(&generation).inspect(|staging| staging.exclude_rows(cut));
+    }
+
+    /// Does that for the read cuts of the removals in `mutation`, a statement of the transaction with this catalog.
+    pub fn exclude_staged_rows_from_removals(&self, mutation: &mut Mutation) -> SqlResult<()> {
+        let mut entries: Vec<_> = Entry::parse_mutation(mutation).try_collect()?;
+        for entry in &mut entries {
+            let Some(mut cut) = entry.get_read_cut().cloned() else { continue };
+            let table = entry.get_table_id();
+            let generation = entry.find_ended_generation().unwrap_or(self.get_generation(table).id);
+            // An adoption without a commit is that of the transaction itself.
+            let adopted = self.stagings.get(&generation).filter(|found| found.adoption.is_some());
+            adopted.inspect(|staging| staging.exclude_rows(&mut cut));
+            if matches!(entry, Entry::DropColumn { .. }) {
+                let pending =
+                    self.staged_generations.keys().filter(|&&id| !self.is_purged_or_swept(id));
+                (pending.map(|id| &self.stagings[id]).filter(|found| found.table == Some(table)))
+                    .for_each(|staging| staging.exclude_rows(&mut cut));
+            }
+            entry.set_read_cut(Some(&cut));
+        }
+        *mutation = Entry::build_batch_mutation(&entries);
+        Ok(())
+    }
+
+    pub(super) fn apply_staging_step(
+        &mut self,
+        step: StagingStep,
+        entry: &Entry,
+        commit: &EntryCommit,
+    ) {
         match step {
             StagingStep::Declare(generation) => {
-                self.staged_generations.extend(commit.map(|commit| (generation, commit)))
+                let (Some(declaration), Entry::Annotation { metadata, .. }) = (commit.id, entry)
+                else {
+                    return;
+                };
+                let table = metadata.get_field().map(|StagedTable(table)| table);
+                let cut = commit.cut.vector.clone();
+                let staging = Staging { table, declaration, cut, adoption: None };
+                self.stagings.insert(generation, staging.into());
+                self.staged_generations.insert(generation, declaration);
             }
-            StagingStep::Adopt(generation) => _ = self.staged_generations.remove(&generation),
+            StagingStep::Adopt(generation) => {
+                self.staged_generations.remove(&generation);
+                if let Some(staging) = self.stagings.get_mut(&generation) {
+                    Arc::make_mut(staging).adoption = commit.id;
+                }
+            }
         }
     }
 }
 
 /// Removes the adoptions of the generations that the same `entries` end. Neither those nor the
 /// generations that were new in the transaction and that an adoption ends go to the recycle bin.
-pub(super) fn remove_superseded_adoptions(entries: &mut Vec<Entry>) {
+/// The `kept` generations are exempt.
+pub(super) fn remove_superseded_adoptions(entries: &mut Vec<Entry>, kept: &BTreeSet<TableId>) {
     let staged: BTreeSet<_> = entries.iter().filter_map(Entry::find_adopted_generation).collect();
     let find_started = |entry: &Entry| entry.find_started_generation().map(|started| started.id);
     let find_created = |entry: &Entry| entry.get_definition().map(|_| entry.get_table_id());
@@ -139,7 +228,9 @@ pub(super) fn remove_superseded_adoptions(entries: &mut Vec<Entry>) {
         entries.iter().filter_map(|entry| find_started(entry).or(find_created(entry))).collect();
     let mut ended_generations = BTreeSet::new();
     for entry in entries.iter_mut() {
-        let Some(ended) = entry.find_ended_generation() else { continue };
+        let Some(ended) = entry.find_ended_generation().filter(|id| !kept.contains(id)) else {
+            continue;
+        };
         let is_adoption = find_started(entry).is_some_and(|started| staged.contains(&started));
         if staged.contains(&ended) || is_adoption && new_generations.contains(&ended) {
             entry.set_read_cut(Some(&VersionVector::default()));

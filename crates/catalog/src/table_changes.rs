@@ -80,6 +80,7 @@ impl TableChanges {
                 || record.entry.is_rename_annotation()
                 || record.entry.is_identity_annotation()
                 || record.entry.find_staging_step().is_some()
+                || record.entry.find_copy_source().is_some()
                 || superseded.contains(&table) && !record.entry.is_drop()
                 || generation.is_some_and(|generation| {
                     generation != last_generations[&(table, generation.number > 0)]

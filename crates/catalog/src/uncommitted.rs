@@ -128,6 +128,14 @@ impl CatalogTable {
         })
     }
 
+    /// Returns whether `mutation` creates this relation.
+    pub fn is_created_by(&self, mutation: &Mutation) -> bool {
+        let mut entries = Entry::parse_mutation(mutation).flatten();
+        entries.any(|entry| {
+            entry.get_definition().is_some() && entry.get_table_id() == self.original_id
+        })
+    }
+
     /// Returns whether `mutation` has DDL on this relation.
     pub fn is_altered_by(&self, mutation: &Mutation) -> bool {
         Entry::parse_mutation(mutation)

@@ -103,7 +103,7 @@ pub async fn run_expiry_rounds(maintenance: Arc<Maintenance>) {
         if let Err(error) = retire_log_files(&maintenance).await {
             tracing::warn!(%error, "cannot remove the log files from before an erasure");
         }
-        scheduler.run_round(replication, node_count).await;
+        scheduler.run_round(&maintenance, node_count).await;
     }
 }
 

@@ -5,6 +5,7 @@
 //! values (`erasure`), each at a frontier that all members have confirmed. `full_disk` fetches the DDL
 //! that can free a full disk, and `published_ddl` that in a backlog.
 //! `staging` discards the rows of aborted large writes. `remote` has the requests with which nodes coordinate all this.
+//! `fences` keeps writes and expiries away from the commit of a table copy.
 //!
 //! A transaction holds [`Maintenance::pin_cuts`] while it reads. `VACUUM` and `PURGE` call
 //! [`erase_deleted_values`] and [`purge_generations`], and wait for the result.
@@ -12,6 +13,7 @@
 mod conflict_copies;
 mod erasure;
 mod expiry;
+mod fences;
 mod full_disk;
 mod published_ddl;
 mod purge;
@@ -24,6 +26,7 @@ use std::sync::Arc;
 
 pub use erasure::{erase_deleted_values, wait_for_acknowledged_commits};
 pub use expiry::is_first_node;
+pub use fences::{Fence, WriteGuard};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prometheus_client::metrics::counter::Counter;
@@ -52,6 +55,7 @@ pub struct Maintenance {
     staging_states: StagingStates,
     published_ddl: PublishedDdl,
     removal_times: RemovalTimes,
+    fences: fences::Fences,
     forced_purges: Counter,
 }
 
@@ -66,9 +70,11 @@ impl Maintenance {
             staging_states: StagingStates::default(),
             published_ddl: PublishedDdl::default(),
             removal_times: RemovalTimes::default(),
+            fences: fences::Fences::default(),
             forced_purges: Counter::default(),
         });
         remote::register_service(&maintenance);
+        fences::register_service(&maintenance);
         maintenance
     }
 

@@ -57,6 +57,8 @@ pub(crate) fn has_deletion_by_query(commit: &CommitHeader, generation: TableId) 
 pub(crate) struct LateWrites<'a> {
     /// In the order of their commits, each with the time before which all commits count as read.
     renames: Vec<(&'a TableRename, HybridTimestamp)>,
+    /// Whether the generation was staged, and a late commit has adopted it. Its chunks are then late too.
+    is_adoption_late: bool,
 }
 
 impl<'a> LateWrites<'a> {
@@ -67,13 +69,18 @@ impl<'a> LateWrites<'a> {
             false => (rename, HybridTimestamp(0)),
         };
         let renames = catalog.list_renames(generation).map(add_time).collect_vec();
-        (!renames.is_empty()).then_some(Self { renames })
+        let writes = (!renames.is_empty()).then_some(Self { renames, is_adoption_late: false })?;
+        let mut commits = replica.catalog_records.iter().map(|record| &record.provenance.commit);
+        let adoption =
+            catalog.find_adoption(generation).and_then(|id| commits.find(|commit| commit.id == id));
+        let is_adoption_late = adoption.is_some_and(|commit| writes.is_late_commit(commit));
+        Some(Self { is_adoption_late, ..writes })
     }
 
     /// Returns whether the operations of `commit` are late.
     pub fn is_late_commit(&self, commit: &CommitHeader) -> bool {
         if commit.dependencies.rule.get_field::<StagedChunk>().is_some() {
-            return false;
+            return self.is_adoption_late;
         }
         let used_renames = NameUse::from_commit(commit).renames;
         let mut missed =
@@ -100,7 +107,9 @@ impl<'a> LateWrites<'a> {
         cut: &VersionVector,
     ) -> SqlResult<RoaringBitmap> {
         let (mut rows, summary) = (RoaringBitmap::new(), segment.commits.get_summary());
-        if self.renames.iter().any(|(rename, _)| !summary.is_covered_by(&rename.read_cut)) {
+        if self.is_adoption_late
+            || self.renames.iter().any(|(rename, _)| !summary.is_covered_by(&rename.read_cut))
+        {
             segment.commits.visit_runs(|run| {
                 let commit = &run.first.commit;
                 if cut.contains_commit(commit.id) && self.is_late_commit(commit) {

@@ -25,6 +25,10 @@ pub enum MetadataTag {
     StagingStep = 39,
     /// The commit writes a staged generation.
     StagedChunk = 40,
+    /// The table for which a generation is staged.
+    StagedTable = 41,
+    /// The generation and the relations that a copy replaces.
+    CopySource = 42,
     /// A deletion has seen an insert if it has seen a resend of that.
     ResendRule = 60,
     /// A value counts as seen only if the commit could have read it.

@@ -1,10 +1,11 @@
 """A table copy neither loses nor undoes another change of its table."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
-from support.conflicts import count_matching_conflicts
+from support.conflicts import count_matching_conflicts, fetch_lost_values
 from support.large_writes import (
     LARGE_ROW_COUNT,
     NOTE,
@@ -13,6 +14,7 @@ from support.large_writes import (
     publish_writes,
     start_clients,
 )
+from support.network_faults import connect_across_partition, heal_partition
 
 
 def count_kept_rows(connection, table_name, condition):
@@ -45,7 +47,6 @@ def check_creation_beside_equal_table(start_cluster, alteration):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the copy drops the equal table")
 def test_new_table_that_gets_a_primary_key_keeps_the_rows_of_an_equal_table(start_cluster):
     check_creation_beside_equal_table(start_cluster, "ALTER TABLE sales ADD PRIMARY KEY (id)")
 
@@ -72,7 +73,6 @@ def check_truncate_beside_alteration(start_cluster, alteration):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the statement applies to the replaced table")
 def test_committed_truncate_empties_a_table_that_alter_table_has_copied(start_cluster):
     check_truncate_beside_alteration(start_cluster, "ALTER TABLE prices ALTER amount TYPE bigint")
 
@@ -97,7 +97,6 @@ def check_overwritten_row_is_listed(start_cluster, separator):
     ), "the overwritten row is in neither the table nor system.conflicts"
 
 
-@pytest.mark.xfail(strict=True, reason="the copy discards the earlier writes")
 def test_insert_before_a_table_copy_lists_the_row_that_it_replaces(start_cluster):
     check_overwritten_row_is_listed(start_cluster, "")
 
@@ -130,10 +129,63 @@ def check_expired_rows_stay_expired(start_cluster, row_count):
     assert fetch_value(reader, query) == 0, "expired rows have returned"
 
 
-@pytest.mark.xfail(strict=True, reason="the copy lacks the retention bound")
 def test_table_copy_returns_no_expired_row(start_cluster):
     check_expired_rows_stay_expired(start_cluster, LARGE_ROW_COUNT)
 
 
 def test_table_copy_returns_no_expired_row_control(start_cluster):
     check_expired_rows_stay_expired(start_cluster, SMALL_ROW_COUNT)
+
+
+@pytest.mark.parametrize(
+    "ending", ["SELECT 1", "DROP TABLE sales CASCADE"], ids=["kept", "dropped"]
+)
+def test_setup_script_at_a_cut_off_node_keeps_the_rows_of_the_other_side(start_cluster, ending):
+    cluster, till, migrator = connect_across_partition(start_cluster, "CREATE ROLE reader")
+    migrator.execute(
+        "CREATE TABLE sales (id int, amount int); INSERT INTO sales VALUES (0, 0); "
+        "GRANT SELECT ON sales TO reader; CREATE VIEW totals AS SELECT count(*) FROM sales; "
+        f"ALTER TABLE sales ADD PRIMARY KEY (id); ALTER TABLE sales ALTER amount SET NOT NULL; {ending}"
+    )
+    if ending == "SELECT 1":
+        query = "SELECT has_table_privilege('reader', 'sales', 'select'), count FROM totals"
+        assert fetch_rows(migrator, query) == [(True, 1)]
+    till.execute(
+        "CREATE TABLE sales (id int, amount int); INSERT INTO sales SELECT generate_series(1, 50)"
+    )
+    heal_partition(cluster, till, migrator)
+    assert fetch_value(till, "SELECT count(*) FROM sales") == 50
+    assert count_kept_rows(till, "sales", "true") == 50 + (ending == "SELECT 1")
+
+
+def test_insert_between_two_table_copies_lists_the_row_that_it_replaces(start_cluster):
+    _, migrator, _, _ = start_clients(start_cluster)
+    migrator.execute(
+        "CREATE TABLE customers (id int PRIMARY KEY, name text, age int); "
+        "INSERT INTO customers VALUES (1, 'first'), (2, 'second')"
+    )
+    migrator.execute(
+        "INSERT INTO customers VALUES (1, 'before'); ALTER TABLE customers ALTER name SET NOT NULL; "
+        "INSERT INTO customers VALUES (2, 'between'); ALTER TABLE customers ALTER age TYPE bigint"
+    )
+    assert fetch_rows(migrator, "SELECT name FROM customers ORDER BY id") == [
+        ("before",),
+        ("between",),
+    ]
+    for statement in ("SELECT 1", "VACUUM"):
+        migrator.execute(statement)
+        conflicts = [(kind, lost["name"]) for kind, lost in fetch_lost_values(migrator)]
+        assert conflicts == [("duplicate_key", "first"), ("duplicate_key", "second")]
+
+
+def test_simultaneous_equal_copies_leave_one_table(start_cluster):
+    _, *connections = start_clients(start_cluster)
+    connections[0].execute("CREATE TABLE prices AS SELECT generate_series(1, 100) AS amount")
+    for action in ["SET", "DROP"] * 3:
+        publish_writes(*connections)
+        for connection in connections:
+            connection.execute(f"BEGIN; ALTER TABLE prices ALTER amount {action} NOT NULL")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda connection: is_refused(connection, "COMMIT"), connections))
+        publish_writes(*connections)
+        assert count_kept_rows(connections[0], "prices", "true") == 100

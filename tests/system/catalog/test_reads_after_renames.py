@@ -1,7 +1,6 @@
 """Changes, conflicts and open transactions after a table or a column was renamed."""
 
 import psycopg
-import pytest
 from support.cluster import fetch_rows, fetch_value
 from support.conflicts import count_conflicts_by_kind
 from support.connections import WAIT_UNTIL_VISIBLE, connect_with_token
@@ -52,7 +51,6 @@ def check_deletion_lists_no_conflict(cluster, statement):
     assert count_conflicts_by_kind(connection) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="copied rows count as late writes")
 def test_deletion_after_a_rename_and_vacuum_full_lists_no_conflict(start_cluster):
     check_deletion_lists_no_conflict(start_cluster(), "VACUUM FULL customers")
 
@@ -78,7 +76,6 @@ def check_query_reads_definitions_at_cut(cluster, column_name):
     assert fetch_rows(reader, query) == [("tea",)]
 
 
-@pytest.mark.xfail(strict=True, reason="columns are resolved in the newest catalog")
 def test_open_transaction_reads_the_columns_at_its_cut(start_cluster):
     check_query_reads_definitions_at_cut(start_cluster(), "name")
 

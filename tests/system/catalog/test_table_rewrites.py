@@ -1,13 +1,15 @@
 """The forms of `ALTER TABLE` that copy a table, beside writers, network partitions and backups."""
 
+import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
 import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
 from support.conflicts import count_conflicts_by_kind
-from support.connections import connect_with_token, pass_token, run_until_visible
+from support.connections import capture_error, connect_with_token, pass_token, run_until_visible
 from support.loading import back_up_and_restore
 from support.network_faults import connect_across_partition, heal_partition
 
@@ -48,15 +50,51 @@ def test_commit_fails_if_the_copy_lacks_a_write(start_cluster, statement):
     assert fetch_rows(migration, "TABLE system.conflicts") == []
 
 
-def test_write_of_an_open_transaction_is_listed(start_cluster):
+@pytest.mark.parametrize("copy", [ADD_KEY, "VACUUM FULL sales"], ids=["alter", "vacuum"])
+def test_write_of_an_open_transaction_fails_and_can_be_repeated(start_cluster, copy):
     cluster = start_cluster()
     cluster.run_statements(SETUP)
     migration, writer = connect_with_token(cluster, 0), connect_with_token(cluster, 2)
     writer.execute("BEGIN; INSERT INTO sales VALUES (3, 3)")
-    run_until_visible(migration, ADD_KEY)
-    writer.execute("COMMIT")
+    run_until_visible(migration, copy)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        writer.execute("COMMIT")
     assert fetch_sales(writer) == [(1, 1), (2, 2)]
-    assert count_conflicts_by_kind(writer) == {"dropped_table": 1}
+    writer.execute("INSERT INTO sales VALUES (3, 3)")
+    assert fetch_sales(writer) == [(1, 1), (2, 2), (3, 3)]
+    assert count_conflicts_by_kind(writer) == {}
+
+
+def test_autocommit_writes_beside_repeated_copies_all_apply(start_cluster):
+    """The writers pause for random times, so some copies succeed and some writes meet their commits."""
+    cluster = start_cluster()
+    cluster.run_statements(SETUP, ADD_KEY)
+    migration, has_finished = connect_with_token(cluster, 0), threading.Event()
+
+    def write_rows(index):
+        writer, generator, write_count = connect_with_token(cluster, index), random.Random(index), 0
+        while not has_finished.wait(generator.uniform(0, max_pause_seconds)):
+            write_count += 1
+            writer.execute("INSERT INTO sales VALUES (%s, 0)", [-10 * write_count - index])
+            assert writer.execute("UPDATE sales SET quantity = quantity + 1 WHERE id = 1").rowcount
+        writer.execute("CALL rumordb.wait_until_visible()")
+        return write_count
+
+    max_pause_seconds = 2
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(write_rows, index) for index in range(3)]
+        try:
+            for action in ["SET", "DROP"] * 5:
+                statement = f"ALTER TABLE sales ALTER quantity {action} NOT NULL"
+                while error := capture_error(migration, statement):
+                    assert error.sqlstate == "55006", error
+                    max_pause_seconds *= 1.05
+        finally:
+            has_finished.set()
+    write_count = sum(writer.result() for writer in writers)
+    query = "SELECT count(*), sum(quantity) FROM sales"
+    assert fetch_rows(migration, query) == [(2 + write_count, 3 + write_count)]
+    assert count_conflicts_by_kind(migration) == {}
 
 
 def test_each_insert_of_a_busy_writer_is_stored_or_listed(start_cluster):

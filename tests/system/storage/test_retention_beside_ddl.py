@@ -7,6 +7,7 @@ import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.conflicts import count_conflicts_by_kind
 from support.connections import WAIT_UNTIL_VISIBLE, connect_with_token, count_visible_rows
+from support.network_faults import connect_across_partition, heal_partition
 
 CONCURRENCY_SQLSTATES = {"40001", "55006"}
 
@@ -50,7 +51,6 @@ def check_longer_retention_period_applies(cluster, other_statement):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the copy discards concurrent DDL")
 def test_longer_retention_period_applies_beside_a_table_copy(start_cluster):
     check_longer_retention_period_applies(
         start_cluster(), "ALTER TABLE events ALTER COLUMN quantity TYPE bigint"
@@ -90,7 +90,6 @@ RESET_POLICY = "ALTER TABLE orders RESET (retention_column, retention_period)"
 SET_POLICY = "ALTER TABLE orders SET (retention_column = closed_at, retention_period = '1 year')"
 
 
-@pytest.mark.xfail(strict=True, reason="the former bound stays in effect")
 def test_bound_of_a_former_retention_column_hides_no_later_insert(start_cluster):
     check_former_bound_is_closed(start_cluster(), [RESET_POLICY, SET_POLICY])
 
@@ -114,7 +113,6 @@ def check_expired_rows_do_not_return(cluster, statement):
     assert count_visible_rows(reader, "events") == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the copy lacks the retention bound")
 def test_expired_rows_do_not_return_with_a_table_copy(start_cluster):
     check_expired_rows_do_not_return(
         start_cluster(), "ALTER TABLE events ALTER COLUMN quantity SET NOT NULL"
@@ -125,3 +123,49 @@ def test_expired_rows_do_not_return_with_a_table_copy_control(start_cluster):
     check_expired_rows_do_not_return(
         start_cluster(), "ALTER TABLE events ALTER COLUMN quantity SET DEFAULT 1"
     )
+
+
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "VACUUM FULL events",
+        "ALTER TABLE events ALTER quantity TYPE bigint",
+        (
+            "ALTER TABLE events ALTER quantity TYPE bigint; ALTER TABLE events RENAME created_at TO time; "
+            "ALTER TABLE events ALTER quantity SET NOT NULL"
+        ),
+    ],
+    ids=["vacuum", "alter", "two_copies"],
+)
+def test_bound_stays_after_a_table_copy_until_a_truncate(start_cluster, copy):
+    cluster = start_cluster()
+    create_events(cluster, "1 second")
+    connection = connect_with_token(cluster, 0)
+    wait_until(lambda: count_visible_rows(connection, "events") == 0)
+    connection.execute("ALTER TABLE events SET (retention_period = '1 year')")
+    connection.execute("INSERT INTO events VALUES (1, 1, now() + '1 hour')")
+    connection.execute(copy)
+    insert = "INSERT INTO events VALUES (0, 1, now() - interval '1 day')"
+    connection.execute(insert)
+    assert fetch_rows(connection, "SELECT id FROM events") == [(1,)]
+    assert count_conflicts_by_kind(connection) == {"expired_row": 1}
+    connection.execute(f"ALTER TABLE events ALTER quantity TYPE numeric; TRUNCATE events; {insert}")
+    assert fetch_rows(connection, "SELECT id FROM events") == [(0,)]
+
+
+def test_bound_of_a_losing_retention_policy_hides_no_later_insert(start_cluster):
+    cluster, majority, minority = connect_across_partition(
+        start_cluster,
+        "CREATE TABLE orders (id int PRIMARY KEY, ordered_at timestamptz NOT NULL, closed_at timestamptz NOT NULL); "
+        "INSERT INTO orders VALUES (1, now(), now())",
+    )
+    minority.execute(
+        "ALTER TABLE orders SET (retention_column = closed_at, retention_period = '1 year')"
+    )
+    majority.execute(
+        "ALTER TABLE orders SET (retention_column = ordered_at, retention_period = '1 second')"
+    )
+    wait_until(lambda: count_visible_rows(majority, "orders") == 0)
+    heal_partition(cluster, majority, minority)
+    majority.execute("INSERT INTO orders VALUES (2, now() - interval '1 day', now())")
+    assert fetch_rows(majority, "SELECT id FROM orders") == [(2,)]

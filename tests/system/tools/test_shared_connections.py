@@ -53,7 +53,6 @@ def check_concurrent_appends_keep_all_rows(start_cluster, start_pgbouncer, drops
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the connection remembers the DROP TABLE")
 def test_appends_behind_pgbouncer_survive_an_earlier_drop(start_cluster, start_pgbouncer):
     check_concurrent_appends_keep_all_rows(start_cluster, start_pgbouncer, drops_through_pool=True)
 

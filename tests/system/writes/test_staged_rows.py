@@ -4,7 +4,8 @@ import time
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
-from support.conflicts import count_matching_conflicts
+from support.conflicts import count_conflicts_by_kind, count_matching_conflicts, fetch_lost_values
+from support.connections import run_until_visible
 from support.large_writes import (
     LARGE_ROW_COUNT,
     NOTE,
@@ -13,6 +14,8 @@ from support.large_writes import (
     publish_writes,
     start_clients,
 )
+from support.network_faults import write_backlog
+from support.node_states import wait_for_down_nodes
 
 
 def check_reload_beside_archival(start_cluster, row_count):
@@ -40,7 +43,6 @@ def check_reload_beside_archival(start_cluster, row_count):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="staged rows count as seen")
 def test_truncate_lists_the_staged_rows_that_its_transaction_could_not_read(start_cluster):
     check_reload_beside_archival(start_cluster, LARGE_ROW_COUNT)
 
@@ -83,7 +85,6 @@ def check_reload_beside_rotation(start_cluster, row_count):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="staged rows count as seen")
 def test_drop_of_a_rotated_table_lists_its_staged_late_rows(start_cluster):
     check_reload_beside_rotation(start_cluster, LARGE_ROW_COUNT)
 
@@ -116,7 +117,6 @@ def check_merged_rows_are_listed(start_cluster, row_count):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="equal staged rows merge without a conflict")
 def test_large_key_change_lists_the_rows_that_it_merges(start_cluster):
     check_merged_rows_are_listed(start_cluster, LARGE_ROW_COUNT)
 
@@ -140,7 +140,6 @@ def check_large_update(start_cluster, value):
     assert fetch_value(client, "SELECT sum(length(note)) FROM sales") == 1024 * LARGE_ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, reason="the assignment panics")
 def test_large_update_assigns_a_constant(start_cluster):
     check_large_update(start_cluster, f"'{'x' * 1024}'")
 
@@ -164,7 +163,6 @@ def check_first_load_beside_equal_table(start_cluster, row_count):
     assert fetch_rows(till, "SELECT note FROM sales WHERE id = -1") == [("sale",)]
 
 
-@pytest.mark.xfail(strict=True, reason="the staged table replaces the equal one")
 def test_staged_first_load_keeps_the_rows_of_an_equal_table(start_cluster):
     check_first_load_beside_equal_table(start_cluster, LARGE_ROW_COUNT)
 
@@ -188,10 +186,128 @@ def check_two_updates(start_cluster, first_bound):
     client.execute("COMMIT")
 
 
-@pytest.mark.xfail(strict=True, reason="only one statement's size causes staging")
 def test_transaction_of_two_updates_that_each_fit_in_a_commit_succeeds(start_cluster):
     check_two_updates(start_cluster, 26_000)
 
 
 def test_transaction_of_two_updates_that_each_fit_in_a_commit_succeeds_control(start_cluster):
     check_two_updates(start_cluster, LARGE_ROW_COUNT)
+
+
+@pytest.mark.parametrize("is_load_first", [True, False], ids=["load_first", "drop_first"])
+def test_drop_column_lists_the_values_of_a_concurrent_staged_load(start_cluster, is_load_first):
+    _, loader, job, _ = start_clients(start_cluster)
+    run_until_visible(loader, "CREATE TABLE items (id int PRIMARY KEY, stock int, note text)")
+    loader.execute(
+        "BEGIN; TRUNCATE items; INSERT INTO items "
+        f"SELECT id, 5, {NOTE} FROM generate_series(1, {LARGE_ROW_COUNT}) id"
+    )
+    job.execute("BEGIN; SELECT count(*) FROM items")
+    steps = [(loader, "COMMIT"), (job, "ALTER TABLE items DROP stock; COMMIT")]
+    for connection, statement in steps if is_load_first else reversed(steps):
+        run_until_visible(connection, statement)
+    assert count_conflicts_by_kind(job) == {"dropped_column": LARGE_ROW_COUNT}
+
+
+@pytest.mark.xfail_cases("delete-large", reason="the deletion counts as having seen the copy")
+@pytest.mark.parametrize("row_count", [LARGE_ROW_COUNT, SMALL_ROW_COUNT], ids=["large", "small"])
+@pytest.mark.parametrize(
+    "write, kind",
+    [
+        ("UPDATE items SET stock = 4 WHERE id = 1", "concurrent_update"),
+        ("DELETE FROM items WHERE id = 1", "concurrent_delete"),
+    ],
+    ids=["update", "delete"],
+)
+def test_lost_update_of_a_large_write_is_listed(start_cluster, row_count, write, kind):
+    _, loader, clerk, _ = start_clients(start_cluster)
+    run_until_visible(
+        loader,
+        "CREATE TABLE items (id int PRIMARY KEY, stock int, note text); "
+        f"INSERT INTO items SELECT generate_series(1, {row_count}), 5",
+    )
+    loader.execute("BEGIN; UPDATE items SET stock = 777, note = repeat('x', 1024)")
+    assert fetch_value(clerk, "SELECT stock FROM items WHERE id = 1") == 5
+    run_until_visible(loader, "COMMIT")
+    run_until_visible(clerk, write)
+    [(actual_kind, values)] = fetch_lost_values(clerk)
+    assert (actual_kind, values["stock"]) == (kind, 777)
+
+
+@pytest.mark.xfail_cases(
+    "after-large", "between-large", "itself-large", reason="a copy ignores earlier reads"
+)
+@pytest.mark.parametrize("row_count", [LARGE_ROW_COUNT, SMALL_ROW_COUNT], ids=["large", "small"])
+@pytest.mark.parametrize(
+    "statements",
+    [["lost", "bulk"], ["bulk", "lost"], ["bulk", "lost", "bulk"], ["overwrite"]],
+    ids=["before", "after", "between", "itself"],
+)
+def test_lost_update_in_the_transaction_of_a_large_update_is_listed(
+    start_cluster, row_count, statements
+):
+    _, job, clerk, _ = start_clients(start_cluster)
+    run_until_visible(
+        job,
+        "CREATE TABLE items (id int PRIMARY KEY, stock int, note text); "
+        f"INSERT INTO items SELECT generate_series(1, {row_count}), 5",
+    )
+    assert fetch_value(job, "SELECT stock FROM items WHERE id = 1") == 5
+    run_until_visible(clerk, "UPDATE items SET stock = 777 WHERE id = 1")
+    texts = {
+        "lost": "UPDATE items SET stock = 4 WHERE id = 1",
+        "bulk": "UPDATE items SET note = repeat('x', 1024)",
+        "overwrite": "UPDATE items SET stock = 4, note = repeat('x', 1024)",
+    }
+    script = "; ".join(["BEGIN", *(texts[name] for name in statements), "COMMIT"])
+    if is_refused(job, script):
+        assert row_count == LARGE_ROW_COUNT
+        assert fetch_value(job, "SELECT stock FROM items WHERE id = 1") == 777
+        job.execute(script)
+    else:
+        assert fetch_lost_values(job) == [("concurrent_update", {"stock": 777})]
+
+
+def test_insert_between_two_large_updates_lists_the_row_that_it_replaces(start_cluster):
+    _, job, _, _ = start_clients(start_cluster)
+    run_until_visible(
+        job,
+        "CREATE TABLE items (id int PRIMARY KEY, stock int, note text); "
+        f"INSERT INTO items SELECT generate_series(1, {LARGE_ROW_COUNT}), 5",
+    )
+    update = "UPDATE items SET note = repeat('x', 1024)"
+    run_until_visible(job, f"{update}; INSERT INTO items VALUES (1, 6); {update}")
+    assert fetch_value(job, "SELECT sum(stock) FROM items") == 5 * LARGE_ROW_COUNT + 1
+    for statement in ("SELECT 1", "VACUUM"):
+        job.execute(statement)
+        assert [(kind, lost["stock"]) for kind, lost in fetch_lost_values(job)] == [
+            ("duplicate_key", 5)
+        ]
+
+
+def test_append_to_an_equal_table_fails_after_a_staged_first_load(start_cluster):
+    _, loader, till, _ = start_clients(start_cluster)
+    definition = "sales (id int PRIMARY KEY, note text)"
+    append = f"CREATE TABLE IF NOT EXISTS {definition}; INSERT INTO sales VALUES (-1)"
+    till.execute(f"BEGIN; {append}")
+    run_until_visible(
+        loader,
+        f"CREATE TABLE {definition}; INSERT INTO sales SELECT id, {NOTE} FROM generate_series(1, {LARGE_ROW_COUNT}) id",
+    )
+    assert is_refused(till, "COMMIT")
+    till.execute(append)
+    assert fetch_value(till, "SELECT count(*) FROM sales") == LARGE_ROW_COUNT + 1
+
+
+def test_large_write_waits_for_a_replica_that_reconciles(start_cluster):
+    cluster, loader, _, _ = start_clients(start_cluster)
+    run_until_visible(loader, "CREATE TABLE backlog (id int PRIMARY KEY, payload bytea)")
+    cluster.partition_nodes(0)
+    wait_for_down_nodes(loader, 2)
+    write_backlog(cluster, 0, 128)
+    cluster.heal_partition()
+    wait_for_down_nodes(loader, 0)
+    statement = (
+        f"CREATE TABLE sales AS SELECT {NOTE} FROM generate_series(1, {2 * LARGE_ROW_COUNT}) id"
+    )
+    assert loader.execute(statement).rowcount == 2 * LARGE_ROW_COUNT

@@ -321,6 +321,20 @@ impl AccessControl {
         }
     }
 
+    /// Returns the grants that give the table `target` the privileges of `source`. Both are privilege ids.
+    pub fn build_copied_grants(&self, source: TableId, target: TableId) -> Vec<AccessChange> {
+        let build_grant = |&permission: &Permission| match permission {
+            Permission::Table(grantee, table, privilege)
+                if table == source && self.has_permission(permission) =>
+            {
+                let permission = Permission::Table(grantee, target, privilege);
+                Some(AccessChange::Grant { permission, seen_revocations: BTreeSet::new() })
+            }
+            _ => None,
+        };
+        self.permissions.keys().filter_map(build_grant).collect()
+    }
+
     fn list_revocations(&self, permission: Permission) -> impl Iterator<Item = ChangeId> {
         let history = self.permissions.get(&permission).into_iter();
         history.flat_map(|history| history.revocations.keys().copied())

@@ -23,9 +23,13 @@ use super::{
     poll_condition,
 };
 use crate::remote::{AcknowledgedCommits, fetch_acknowledged_commits, fetch_time_reports};
+use crate::{Maintenance, WriteGuard};
 
 /// The time after which a node stops waiting for the commits of a [`DueExpiry`], and asks again.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A node runs one round at a time, and the guards of transactions have random ids.
+const GUARD_ID: u64 = 0;
 
 #[derive(Default)]
 pub(super) struct ExpiryScheduler {
@@ -47,7 +51,9 @@ struct DueExpiry {
 }
 
 impl ExpiryScheduler {
-    pub async fn run_round(&mut self, replication: &Replication, node_count: usize) {
+    pub async fn run_round(&mut self, maintenance: &Arc<Maintenance>, node_count: usize) {
+        let (replication, guard) =
+            (&*maintenance.replication, maintenance.create_write_guard(GUARD_ID));
         if self.due_expiry.is_none() {
             self.due_expiry = self.find_due_expiry(replication, node_count).await;
         }
@@ -70,7 +76,7 @@ impl ExpiryScheduler {
                 expiry.acknowledged_commits.omitted_tables.extend(latest.omitted_tables);
             }
             self.due_expiry = Some(expiry);
-        } else if let Some(request) = expiry.build_request(replication, node_count)
+        } else if let Some(request) = expiry.build_request(replication, &guard, node_count)
             && let Err(error) = replication.commit(request).await
         {
             tracing::warn!(%error, "cannot commit an expiry");
@@ -143,12 +149,19 @@ async fn fetch_all_commits(
 
 impl DueExpiry {
     /// Returns the commit at the readable cut, if the expiry is still due by the policies of that.
-    fn build_request(&self, replication: &Replication, node_count: usize) -> Option<CommitRequest> {
+    fn build_request(
+        &self,
+        replication: &Replication,
+        guard: &WriteGuard,
+        node_count: usize,
+    ) -> Option<CommitRequest> {
         let (storage, view) = (replication.get_storage(), replication.get_view());
         let token = view.get_readable_cut().clone();
         let round = storage.start_expiry_round(&token.vector);
         let mut round = round.filter(|round| round.probes == self.probes)?;
         round.omitted_tables.clone_from(&self.acknowledged_commits.omitted_tables);
+        let fenced = round.list_generations().filter(|&id| !guard.try_add_id(id)).collect_vec();
+        round.omitted_tables.extend(fenced);
         let mutations = vec![storage.finish_expiry_round(&round, &self.reports, node_count)?];
         Some(CommitRequest { token, mutations, ..Default::default() })
     }

@@ -351,6 +351,7 @@ impl Session {
             self.ddl_history.record_drops(Vec::new(), &self.snapshot.catalog);
         }
         bind_ddl_to_statement(&mut mutation, &read_cut, rand::random())?;
+        self.snapshot.catalog.exclude_staged_rows_from_removals(&mut mutation)?;
         let catalog = Arc::new(self.snapshot.catalog.apply_uncommitted(&mutation)?);
         self.check_catalog_size(&catalog)?;
         self.transaction.writes.add_mutation(&self.node, mutation)?;

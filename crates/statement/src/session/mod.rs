@@ -12,6 +12,7 @@ mod changes;
 mod check;
 mod conflict_deletion;
 mod control;
+mod copy_races;
 mod copy_update;
 mod current_role;
 mod cursor;

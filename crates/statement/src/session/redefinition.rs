@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_catalog::{
-    CatalogTable, IndexDefinition, NewRelation, Privilege, RelationName, RetentionPolicy,
-    TableDefinition,
+    CATALOG_TABLE_ID, CatalogTable, IndexDefinition, NewRelation, Privilege, RelationName,
+    RetentionPolicy, TableDefinition,
 };
 use rumordb_transaction::TableUse;
 use rumordb_types::array::read_value;
-use rumordb_types::{ColumnId, SqlError, SqlResult, SqlState};
+use rumordb_types::{ColumnId, SqlError, SqlResult, SqlState, TableId};
 
 use super::rewrite::{build_query, build_use_error};
 use super::token_catalog::DdlKind;
@@ -59,7 +59,17 @@ impl Session {
         }
         let views = list_dependent_views(&self.snapshot.catalog, &table.name);
         self.record_ddl_target(&newest, TableUse::Removal);
-        let new_table = self.replace_relation(&newest, definition)?;
+        let mut ddl = self.transaction.writes.list_mutations(CATALOG_TABLE_ID);
+        let is_private = ddl.any(|mutation| newest.gets_private_generation(mutation));
+        drop(ddl);
+        let new_table = if is_private {
+            self.replace_private_table(&newest, definition)?
+        } else {
+            let relations =
+                views.iter().chain([&newest]).map(|relation| relation.get_original_id());
+            self.record_copy_source(&newest, COMMAND, relations.collect())?;
+            self.replace_relation(&newest, definition, Some(newest.privilege_id))?
+        };
         for index in &newest.indexes {
             self.copy_index(&newest, index, &new_table, index.name.clone())?;
         }
@@ -69,14 +79,14 @@ impl Session {
             self.change_catalog(|catalog| catalog.build_retention_mutation(&new_table, policy))?;
         }
         for view in views {
-            self.replace_relation(&view, view.definition.clone())?;
+            self.replace_relation(&view, view.definition.clone(), Some(view.privilege_id))?;
         }
         let new_table = self.get_relation(&table.name)?;
         let retyped_column = match change {
             Redefinition::SetType(name, _) => new_table.schema.find_column_by_name(name),
             _ => None,
         };
-        self.insert_copied_rows(&new_table, rows, retyped_column).await
+        self.insert_copied_rows(&newest, &new_table, rows, retyped_column).await
     }
 
     /// Executes `CREATE TABLE ... (LIKE source ...)`.
@@ -109,16 +119,32 @@ impl Session {
         self.copy_comments(&source, &table, |column| plan.has_comments && column.is_some())
     }
 
-    /// Drops the table or view `old`, and creates one with `definition` and the same privileges and comments.
-    fn replace_relation(
+    /// Replaces `old`, which the transaction has created. An equal table of another client has the same
+    /// id, so the copy inherits no id, and the commit has no entry on `old`.
+    fn replace_private_table(
         &mut self,
         old: &CatalogTable,
         definition: TableDefinition,
     ) -> SqlResult<Arc<CatalogTable>> {
+        self.scope.copies.private_sources.push(old.clone());
+        let new = self.replace_relation(old, definition, None)?;
+        let access = self.snapshot.catalog.get_access_control();
+        self.add_access_changes(access.build_copied_grants(old.privilege_id, new.privilege_id))?;
+        self.change_catalog(|_| Ok(new.build_private_generation_mutation()))?;
+        self.get_relation(&old.name)
+    }
+
+    /// Drops the table or view `old`, and creates one with `definition`, `privilege_id` and the same comments.
+    fn replace_relation(
+        &mut self,
+        old: &CatalogTable,
+        definition: TableDefinition,
+        privilege_id: Option<TableId>,
+    ) -> SqlResult<Arc<CatalogTable>> {
         self.change_catalog(|catalog| Ok(catalog.build_drop_mutation(old)))?;
         let relation = NewRelation {
             view: old.view.clone(),
-            privilege_id: Some(old.privilege_id),
+            privilege_id,
             ..NewRelation::for_table(definition, &old.sql_name.schema, old.owner)
         };
         // Concurrent statements copy different rows, so each creates its own table.

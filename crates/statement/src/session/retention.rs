@@ -1,10 +1,17 @@
-//! Sets the storage parameters of a table, which are those of its retention policy.
+//! Sets the storage parameters of a table, which are those of its retention policy, and keeps the bounds
+//! of its expiries right when the policy changes or the table is copied.
 
-use rumordb_catalog::{CatalogTable, RetentionPeriod, RetentionPolicy};
+use std::sync::Arc;
+
+use rumordb_catalog::{
+    Catalog, CatalogTable, RetentionPeriod, RetentionPolicy, list_tables_with_new_policy,
+};
 use rumordb_sql::parse_text;
-use rumordb_types::{ColumnId, ColumnType, SqlError, SqlResult, SqlState, Value};
+use rumordb_types::{ColumnType, Mutation, SqlError, SqlResult, SqlState, Value};
 
 use super::Session;
+use super::copy_races::CopyScope;
+use super::rewrite::{build_outage_error, list_copy_steps};
 use crate::parser::StorageParameters;
 use crate::values::find_column_id;
 
@@ -36,24 +43,85 @@ impl Session {
             let message = format!("retention needs both {COLUMN_PARAMETER} and {PERIOD_PARAMETER}");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
-        self.change_catalog(|catalog| catalog.build_retention_mutation(table, policy))?;
-        policy.map_or(Ok(()), |policy| self.close_former_bounds(table, policy.column))
+        self.change_catalog(|catalog| catalog.build_retention_mutation(table, policy))
     }
 
-    /// Exempts later writes to `table` from the bounds of columns other than `column_id`.
-    fn close_former_bounds(&mut self, table: &CatalogTable, column_id: ColumnId) -> SqlResult<()> {
-        let Some(index) = table.schema.find_column_by_id(column_id) else { return Ok(()) };
-        let replication = &self.node.replication;
-        let mut cut = (self.transaction.cut.clone())
-            .unwrap_or_else(|| replication.get_view().get_readable_cut().clone());
-        cut.join(&self.token);
-        let (storage, column) = (replication.get_storage(), &table.schema.columns[index]);
-        if let Some(mutation) = storage.build_column_change(table, column, &cut.vector) {
-            self.transaction.writes.add_mutation(&self.node, mutation)?;
-            self.join_token(&cut);
+    /// Completes the `mutations` of the transaction with `catalog`: each of its `copies` keeps the bounds of
+    /// its source, and a new policy of a `committed` table exempts later writes from those of other columns.
+    pub(super) async fn add_retention_bounds(
+        &mut self,
+        [catalog, committed]: [&Catalog; 2],
+        copies: &CopyScope,
+        mutations: &mut Vec<Mutation>,
+    ) -> SqlResult<()> {
+        let mut changed_ids = list_tables_with_new_policy(mutations);
+        if changed_ids.is_empty() && copies.rewritten_tables.is_empty() {
+            return Ok(());
+        }
+        // The commit can give a new table another generation than the transaction has used.
+        let final_catalog = committed.apply_transaction(&*mutations)?;
+        let is_changed =
+            |table: &&Arc<CatalogTable>| changed_ids.contains(&table.get_original_id());
+        let altered = final_catalog.list_tables().filter(is_changed);
+        changed_ids = Vec::from_iter(
+            altered
+                .filter(|table| committed.has_creation(table))
+                .map(|table| table.get_original_id()),
+        );
+        let storage = self.node.replication.get_storage().clone();
+        for rewritten in &copies.rewritten_tables {
+            let Some(copy) = catalog.find_relation_by_privilege_id(rewritten.table.privilege_id)
+            else {
+                continue;
+            };
+            let Some(steps) =
+                list_copy_steps(&copies.steps, rewritten.table.schema.id, copy.schema.id)
+            else {
+                continue;
+            };
+            let Some(table) = final_catalog.find_relation_by_privilege_id(copy.privilege_id) else {
+                continue;
+            };
+            self.synchronize_catalog().await;
+            let (source, seen) = (rewritten.table.schema.id, &self.token.vector);
+            let bounds = storage.list_copied_bounds(source, &rewritten.read_cut, seen);
+            for bound in bounds.ok_or_else(|| build_outage_error(rewritten.command))? {
+                let column_id = steps.iter().fold(bound.column, |id, step| step.map_column(id));
+                let index = table.schema.find_column_by_id(column_id);
+                // No expiry can have seen the rows of this commit, so the expired ones would be conflicts.
+                let has_rows = mutations.iter().any(|write| write.schema.id == table.schema.id);
+                if bound.has_advanced() && (has_rows || index.is_none()) {
+                    return Err(build_expiry_error(&table.name, rewritten.command));
+                }
+                let Some(column) = index.map(|index| &table.schema.columns[index]) else {
+                    continue;
+                };
+                mutations.push(storage.build_copied_expiry(
+                    &bound,
+                    (table.schema.id, column),
+                    seen,
+                ));
+                if table.retention.is_some_and(|policy| policy.column != column_id) {
+                    changed_ids.push(table.get_original_id());
+                }
+            }
+        }
+        for table in final_catalog.list_tables() {
+            if changed_ids.contains(&table.get_original_id()) {
+                let cut = self.node.replication.get_view().get_readable_cut().clone();
+                self.join_token(&cut);
+                mutations.extend(storage.build_column_change(table, &self.token.vector));
+            }
         }
         Ok(())
     }
+}
+
+fn build_expiry_error(table_name: &str, command: &str) -> SqlError {
+    let message = format!(
+        "rows of table \"{table_name}\" have expired during {command}, which has changed nothing"
+    );
+    SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Repeat the statement.")
 }
 
 fn parse_period(text: &str) -> SqlResult<RetentionPeriod> {

@@ -2,19 +2,22 @@
 //! the writes that do not fit in one commit.
 //!
 //! The transaction removes the old rows, as `TRUNCATE` or `DROP TABLE` does, and inserts the copies. No
-//! lock can keep writers out, so its commit asks all nodes for writes that the copy lacks, and fails if
-//! there is one. A write that races with the commit is a conflict, as beside any such removal.
+//! lock keeps writers out meanwhile, so its commit asks all nodes for writes that the copy lacks, and fails
+//! if there is one. [`copy_races`](super::copy_races) excludes the writes that race with that commit.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::sql::sqlparser::ast;
 use futures::future::try_join_all;
-use rumordb_catalog::{Catalog, CatalogTable};
+use rumordb_catalog::{Catalog, CatalogTable, CopySource};
 use rumordb_maintenance::wait_for_acknowledged_commits;
 use rumordb_storage::{WriteFilter, WriteSummary};
-use rumordb_types::{HybridTimestamp, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{
+    ColumnId, HybridTimestamp, SqlError, SqlResult, SqlState, TableId, VersionVector,
+};
 
+use super::redefinition::find_same_column;
 use super::staging::SourceRows;
 use super::views::list_dependent_views;
 use super::{Arguments, Session};
@@ -32,15 +35,53 @@ const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct RewrittenTable {
     /// The index of the transaction's first mutation for the rewrite.
     pub mutation_index: usize,
-    command: &'static str,
-    table: Arc<CatalogTable>,
+    pub command: &'static str,
+    pub table: Arc<CatalogTable>,
     /// The commits that the copy includes.
-    read_cut: VersionVector,
+    pub read_cut: VersionVector,
     /// The committed catalog, if the transaction has also copied the table's definition and views from it.
     source_catalog: Option<Arc<Catalog>>,
 }
 
+/// The passing of a table's rows from one generation of the open transaction to the next.
+pub(super) struct CopyStep {
+    /// The number of the transaction's mutations after it.
+    pub mutation_count: usize,
+    pub source: TableId,
+    pub target: TableId,
+    /// The columns of the source with their ids in the target, if those differ.
+    pub column_ids: Vec<(ColumnId, ColumnId)>,
+}
+
+impl CopyStep {
+    /// Returns the id in the target of the column `id` of the source.
+    pub fn map_column(&self, id: ColumnId) -> ColumnId {
+        self.column_ids.iter().find(|(source, _)| *source == id).map_or(id, |(_, target)| *target)
+    }
+}
+
+/// Returns those of `steps` that lead from the generation `source` to `target`, unless a removal intervenes.
+pub(super) fn list_copy_steps(
+    steps: &[CopyStep],
+    source: TableId,
+    target: TableId,
+) -> Option<Vec<&CopyStep>> {
+    let find_step = |id| steps.iter().find(|step| step.source == id);
+    let chain =
+        Vec::from_iter(std::iter::successors(find_step(source), |step| find_step(step.target)));
+    (chain.last()?.target == target).then_some(chain)
+}
+
 impl RewrittenTable {
+    /// Returns the ids whose changes the copy would lack. The first is its generation.
+    pub fn list_fenced_ids(&self) -> Vec<TableId> {
+        let views =
+            self.source_catalog.iter().flat_map(|all| list_dependent_views(all, &self.table.name));
+        let relations =
+            views.chain([self.table.clone()]).map(|relation| relation.get_original_id());
+        [self.table.schema.id].into_iter().chain(relations).collect()
+    }
+
     /// Returns whether `catalog` has the table as the transaction has copied it.
     fn matches_catalog(&self, catalog: &Catalog) -> bool {
         let describe_table = |catalog: &Catalog| {
@@ -73,6 +114,7 @@ impl Session {
         self.snapshot.catalog = self.get_catalog();
         let table = self.find_target_table(name)?;
         let rows = self.start_rewrite(&table, COMMAND, None).await?;
+        self.record_copy_source(&table, COMMAND, Vec::new())?;
         self.execute_ddl(&DdlPlan::Truncate(vec![name.clone()]), &Arguments::default()).await?;
         let new_table = self.find_target_table(name)?;
         if table.schema.columns != new_table.schema.columns {
@@ -81,7 +123,7 @@ impl Session {
         let committed = self.get_committed_catalog();
         let validator = &mut self.transaction.validator;
         validator.record_write_target(&new_table, &mut self.ddl_history, &committed)?;
-        self.insert_copied_rows(&new_table, rows, None).await?;
+        self.insert_copied_rows(&table, &new_table, rows, None).await?;
         self.commit_implicit_transaction().await
     }
 
@@ -117,7 +159,7 @@ impl Session {
             return Err(build_use_error(table, command));
         }
         let rewritten = self.describe_rewrite(table, command, source_catalog);
-        self.scope.rewritten_tables.extend(rewritten);
+        self.scope.copies.rewritten_tables.extend(rewritten);
         Ok(rows)
     }
 
@@ -139,15 +181,61 @@ impl Session {
         })
     }
 
-    /// Inserts the `rows` of [`Self::start_rewrite`] into `table`, in which the column with the index
+    /// Records that the next mutations replace the rows of `table`, and `relations`, by copies. That
+    /// matters only if they derive from a table that other sessions can write.
+    pub(super) fn record_copy_source(
+        &mut self,
+        table: &CatalogTable,
+        command: &str,
+        relations: Vec<TableId>,
+    ) -> SqlResult<()> {
+        let (copies, generation) = (&self.scope.copies, table.schema.id);
+        let mut rewritten = copies.rewritten_tables.iter();
+        if !rewritten.any(|rewritten| rewritten.table.privilege_id == table.privilege_id) {
+            return Ok(());
+        }
+        let step = copies.steps.iter().find(|step| step.target == generation);
+        let has_own_writes = (step.map_or(0, |step| step.mutation_count)..)
+            .map_while(|index| self.transaction.writes.get_mutation(index))
+            .any(|mutation| mutation.schema.id == generation);
+        let source =
+            CopySource { table_name: table.name.clone(), generation, relations, has_own_writes };
+        match (self.are_fences_supported(), has_own_writes) {
+            (true, _) => self.change_catalog(|_| Ok(source.build_mutation())),
+            (false, false) => Ok(()),
+            (false, true) => Err(SqlError::unsupported(format_args!(
+                "a copy of table \"{}\" by {command} after a write of the same transaction, until all \
+                 nodes are upgraded",
+                table.name
+            ))),
+        }
+    }
+
+    /// Records that the last mutations have passed the rows of the generation `source` on to `target`.
+    pub(super) fn record_copy_step(
+        &mut self,
+        source: TableId,
+        target: TableId,
+        column_ids: Vec<(ColumnId, ColumnId)>,
+    ) {
+        let mutation_count = self.transaction.writes.get_mutation_count();
+        self.scope.copies.steps.push(CopyStep { mutation_count, source, target, column_ids });
+    }
+
+    /// Inserts the `rows` of [`Self::start_rewrite`] for `source` into `table`, in which the column with the index
     /// `retyped_column` has another type.
     pub(super) async fn insert_copied_rows(
         &mut self,
+        source: &CatalogTable,
         table: &Arc<CatalogTable>,
         rows: SourceRows,
         retyped_column: Option<usize>,
     ) -> SqlResult<()> {
-        self.fill_table(build_copy_mapping(table, retyped_column.as_slice())?, rows).await.map(drop)
+        self.fill_table(build_copy_mapping(table, retyped_column.as_slice())?, rows).await?;
+        let ids = source.schema.columns.iter().map(|column| column.id);
+        let column_ids = ids.filter_map(|id| Some((id, find_same_column(source, id, table).ok()?)));
+        self.record_copy_step(source.schema.id, table.schema.id, column_ids.collect());
+        Ok(())
     }
 
     /// Fails if the commit of the open transaction would remove a write that one of its copies lacks.
@@ -190,9 +278,7 @@ impl Session {
     async fn join_acknowledged_commits(&mut self, command: &str) -> SqlResult<()> {
         let replication = self.node.replication.clone();
         if !wait_for_acknowledged_commits(&replication, &self.token.vector).await {
-            let message =
-                format!("{command} needs every node to be up, and its writes to be visible");
-            return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+            return Err(build_outage_error(command));
         }
         self.join_token(&replication.get_stable_cut());
         Ok(())
@@ -240,6 +326,11 @@ pub(super) fn build_copy_mapping(
 
 pub(super) fn build_query(sql: &str) -> SqlResult<Arc<ast::Statement>> {
     Ok(Arc::new(ast::Statement::Query(parse_query(sql)?)))
+}
+
+pub(super) fn build_outage_error(command: &str) -> SqlError {
+    let message = format!("{command} needs every node to be up, and its writes to be visible");
+    SqlError::new(SqlState::DATA_UNAVAILABLE, message)
 }
 
 pub(super) fn build_use_error(table: &CatalogTable, command: &str) -> SqlError {

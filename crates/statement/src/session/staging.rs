@@ -15,7 +15,7 @@ use bytes::Bytes;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_catalog::{CatalogTable, Privilege, extend_column_drops, list_adopted_generations};
+use rumordb_catalog::{CatalogTable, Privilege, extend_read_cuts, list_adopted_generations};
 use rumordb_maintenance::StagingLease;
 use rumordb_query::DeferredQuery;
 use rumordb_replication::NodeState;
@@ -130,7 +130,7 @@ impl Session {
         let mut generation = None;
         let row_count = self.stage_rows(&mapping, rows, &mut generation).await?;
         if let Some(generation) = generation {
-            self.adopt_generation(&mapping.table, generation).await?;
+            self.adopt_generation(&mapping.table, generation, None).await?;
         }
         Ok(row_count)
     }
@@ -178,7 +178,7 @@ impl Session {
             None => {
                 let nonce = rand::random();
                 let id = table.derive_staged_generation(nonce);
-                let (lease, token) = self.node.maintenance.stage_generation(id).await?;
+                let (lease, token) = self.node.maintenance.stage_generation(table, id).await?;
                 let schema =
                     Arc::new(TableSchema { id, ..TableSchema::clone(&table.stored_schema) });
                 StagedGeneration { lease, nonce, target: ChunkTarget { schema, token } }
@@ -187,11 +187,13 @@ impl Session {
         Ok(&mut generation.insert(staged).target)
     }
 
-    /// Makes the transaction replace the rows of `table` by those of `generation`.
+    /// Makes the transaction replace the rows of `table` by those of `generation`. `copy_command` is that of the
+    /// statement, if it has copied the former rows.
     pub(super) async fn adopt_generation(
         &mut self,
         table: &CatalogTable,
         generation: StagedGeneration,
+        copy_command: Option<&str>,
     ) -> SqlResult<()> {
         self.wait_for_chunks(&generation.target.token).await?;
         self.snapshot.restricted_catalog = None;
@@ -200,9 +202,12 @@ impl Session {
         let newest = self.snapshot.catalog.find_table(&table.name).cloned();
         let newest = newest.filter(|newest| newest.schema == table.schema);
         let newest = newest.ok_or_else(|| build_replacement_error(&table.name))?;
+        copy_command
+            .map_or(Ok(()), |command| self.record_copy_source(&newest, command, Vec::new()))?;
         self.change_catalog(|catalog| {
             Ok(catalog.build_adoption_mutation(&newest, generation.nonce))
         })?;
+        self.record_copy_step(table.schema.id, generation.target.schema.id, Vec::new());
         self.scope.staged_generations.push(generation);
         Ok(())
     }
@@ -231,7 +236,7 @@ impl Session {
                 target.token = target.commit_mutations(&self.node.replication, writes).await?;
                 self.wait_for_chunks(&target.token).await?;
             }
-            extend_column_drops(mutations, id, &target.token.vector)?;
+            extend_read_cuts(mutations, id, &target.token.vector)?;
             self.join_token(&target.token);
             lease.announce_adoption();
         }

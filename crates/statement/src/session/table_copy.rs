@@ -47,7 +47,7 @@ impl Session {
     }
 
     /// Returns the bytes that the rows of the transaction take in its commit. That omits the writes to the
-    /// generations that it has staged or removed.
+    /// generations that it has staged, or has removed without a copy.
     fn measure_earlier_writes(&mut self) -> usize {
         let catalog = self.get_transaction_catalog();
         let (writes, sizes) = (&self.transaction.writes, &mut self.scope.encoded_sizes);
@@ -59,7 +59,9 @@ impl Session {
             sizes.push((schema.id, size));
         }
         let sizes = self.scope.encoded_sizes.iter().filter(|(id, _)| {
-            self.find_staging_cut(*id).is_none() && !catalog.has_ended_generation(*id)
+            let is_copied = self.scope.copies.steps.iter().any(|step| step.source == *id);
+            self.find_staging_cut(*id).is_none()
+                && (is_copied || !catalog.has_ended_generation(*id))
         });
         sizes.map(|(_, size)| size).sum()
     }
@@ -84,7 +86,7 @@ impl Session {
         self.check_table_can_be_copied(table, &cause)?;
         let rewritten = self.start_table_copy(table, command).await?;
         let sources = vec![(build_copy_mapping(table, &[])?, build_copy_query(table)?), source];
-        Ok(self.finish_table_copy(table, rewritten, sources, arguments).await?[1])
+        Ok(self.finish_table_copy((table, command), rewritten, sources, arguments).await?[1])
     }
 
     /// Copies the table without `changed_rows`, and adds the rows that `actions` update or insert. Returns
@@ -128,7 +130,8 @@ impl Session {
         }
         let first_insert = sources.len();
         sources.extend(inserts);
-        let row_counts = self.finish_table_copy(table, rewritten, sources, arguments).await?;
+        let row_counts =
+            self.finish_table_copy((table, command), rewritten, sources, arguments).await?;
         if changes_key {
             self.check_keys_are_unique(table, command, row_counts.iter().sum()).await?;
         }
@@ -209,7 +212,7 @@ impl Session {
     /// Replaces the rows of `table` by those of `sources`, and returns the row count of each.
     async fn finish_table_copy(
         &mut self,
-        table: &CatalogTable,
+        (table, command): (&CatalogTable, &str),
         rewritten: Option<RewrittenTable>,
         sources: Vec<CopySource>,
         arguments: &Arguments,
@@ -221,8 +224,11 @@ impl Session {
             row_counts.push(self.stage_rows(&mapping, source.rows, &mut generation).await?);
         }
         self.record_ddl_target(table, TableUse::Removal);
-        self.adopt_generation(table, generation.expect("the generation is open")).await?;
-        self.scope.rewritten_tables.extend(rewritten);
+        let rewritten_count = self.scope.copies.rewritten_tables.len();
+        self.scope.copies.rewritten_tables.extend(rewritten);
+        let generation = generation.expect("the generation is open");
+        let adoption = self.adopt_generation(table, generation, Some(command)).await;
+        adoption.inspect_err(|_| self.scope.copies.rewritten_tables.truncate(rewritten_count))?;
         Ok(row_counts)
     }
 }

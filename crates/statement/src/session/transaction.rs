@@ -16,8 +16,8 @@ use rumordb_types::{
     VersionVector,
 };
 
+use super::copy_races::CopyScope;
 use super::read_tracking::ReplicaReader;
-use super::rewrite::RewrittenTable;
 use super::staging::StagedGeneration;
 use super::stores::StoreScope;
 use super::{Session, Settings};
@@ -62,7 +62,7 @@ pub(super) struct TransactionScope {
     pub read_failure: Option<(SqlError, Instant)>,
     /// The privilege ids of the tables with `ON COMMIT DROP`.
     pub tables_to_drop: Vec<TableId>,
-    pub rewritten_tables: Vec<RewrittenTable>,
+    pub copies: CopyScope,
     /// The generation and the size in the commit of each of its first mutations.
     pub encoded_sizes: Vec<(TableId, usize)>,
     pub store: StoreScope,
@@ -256,11 +256,13 @@ impl Session {
 
     async fn commit_transaction(&mut self) -> SqlResult<()> {
         let cleanup_validity = self.check_cleanup_targets().await;
-        let rewritten_tables = std::mem::take(&mut self.scope.rewritten_tables);
-        let rewrite_validity = match rewritten_tables.is_empty() {
-            true => Ok(()),
-            false => Box::pin(self.check_rewritten_tables(&rewritten_tables)).await,
-        };
+        let mut rewrite_validity = self.guard_changed_tables().await;
+        let copies = std::mem::take(&mut self.scope.copies);
+        // A copy of a busy table fails here, before its fence delays the writers.
+        if rewrite_validity.is_ok() && !copies.rewritten_tables.is_empty() {
+            rewrite_validity =
+                Box::pin(self.check_rewritten_tables(&copies.rewritten_tables)).await;
+        }
         let validity = (self.rebase_transaction_catalog())
             .and(cleanup_validity)
             .and(rewrite_validity)
@@ -285,6 +287,7 @@ impl Session {
         validity.and(self.check_schemas_are_new(&created_schemas))?;
         let mut commit = transaction.start_commit();
         let (mutations, mut ddl, mut _registration) = (&mut commit.mutations, None, None);
+        let mut fence = None;
         if let Some(catalog) = &catalog {
             let committed = self.get_committed_catalog();
             let mut names = self.ddl_history.list_reloaded_names([catalog, &committed], mutations);
@@ -296,8 +299,11 @@ impl Session {
             Box::pin(self.check_keys_are_new_at_cut(&first_loads, mutations, commit.cut.as_ref()))
                 .await?;
             _registration = Some(self.register_first_loads(&first_loads)?);
+            self.check_new_tables_keep_rows(catalog, mutations)?;
             self.ddl_history.record_reloads(mutations);
             Box::pin(self.prepare_adoptions(&mut staged_generations, mutations)).await?;
+            fence = Box::pin(self.fence_copies(&copies, &first_loads, mutations)).await?;
+            Box::pin(self.add_retention_bounds([catalog, &committed], &copies, mutations)).await?;
             catalog.retire_removed_generations(mutations, SystemClock.get_unix_microseconds())?;
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
@@ -323,6 +329,9 @@ impl Session {
             if self.node.replication.get_network().is_version_common(9) {
                 commit.add_rule_fields(&mut request);
             }
+            if let Some(read_cut) = &mut request.read_cut {
+                self.exclude_staged_rows(read_cut, &request.mutations);
+            }
             let receipt = self.commit_after_client_writes(request).await;
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());
             if is_audited && let Err(error) = &receipt {
@@ -339,7 +348,9 @@ impl Session {
         self.settings = ScopedSettings::new(self.settings.on_commit.clone());
         if let Some(mutations) = ddl {
             Box::pin(self.publish_ddl(mutations)).await;
-            Box::pin(self.report_racing_writes(&rewritten_tables)).await;
+            if !fence.is_some_and(|fence| fence.record_commit()) {
+                Box::pin(self.report_racing_writes(&copies.rewritten_tables)).await;
+            }
         }
         Ok(())
     }
@@ -411,7 +422,7 @@ impl Session {
         let mutation_count = self.transaction.writes.get_mutation_count();
         scope.deleted_conflicts.retain(|_, index| *index < mutation_count);
         scope.audit_records.retain(|(index, _)| *index < mutation_count);
-        scope.rewritten_tables.retain(|rewritten| rewritten.mutation_index < mutation_count);
+        scope.copies.truncate_mutations(mutation_count);
         scope.encoded_sizes.truncate(mutation_count);
         scope.catalog = savepoint.catalog.clone();
         scope.catalog_base = Weak::new();

@@ -183,6 +183,7 @@ impl Session {
 
     /// Fails if a write to `table` would divide the transaction between a table and its replacement.
     pub(super) async fn check_write_target(&mut self, table: &CatalogTable) -> SqlResult<()> {
+        self.guard_write_target(table).await?;
         self.transaction.validator.check_table_is_not_replaced(table)?;
         self.check_write_target_at_cut(table).await?;
         let committed = self.get_committed_catalog();

@@ -36,6 +36,7 @@ impl Session {
         if bound.relations.named.keys().any(is_retired) {
             return Err(SqlError::unsupported("a view of a table in system.recycle_bin"));
         }
+        self.scope.copies.view_sources.extend(sources.clone().map(|table| table.get_original_id()));
         let mut persistence = plan.persistence;
         if persistence == Persistence::Permanent
             && sources.clone().any(|table| table.is_temporary())

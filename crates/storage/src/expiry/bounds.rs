@@ -3,13 +3,18 @@
 //! A bound applies to all writes, until the policy changes to another column. That commit stores a
 //! *column change*: an entry without a bound. It *closes* the expiries of other columns that have not
 //! seen it. Their bound then applies only to the times written by commits that they or the change have seen.
+//! Each statement that sets a policy stores one, because it cannot know the concurrent expiries. If an
+//! expiry of another column is open nevertheless, the next round of expiries closes it.
+//!
+//! Expiries belong to one generation, so the commit of a table copy repeats the bounds for the new one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, build_entry_mutation};
-use rumordb_types::{ColumnDefinition, ColumnId, CommitId, Mutation, VersionVector};
+use rumordb_types::{ColumnDefinition, ColumnId, CommitId, Mutation, TableId, VersionVector};
 
 use super::{EXPIRY_SCHEMA, Expiry, ExpiryEntry, ExpiryRule};
 use crate::storage::Storage;
@@ -58,6 +63,11 @@ impl Bounds {
         self.groups.values()
     }
 
+    /// Returns whether a column other than `column` has an open expiry.
+    pub(super) fn has_other_open_bound(&self, column: ColumnId) -> bool {
+        self.groups.keys().any(|&(id, change)| id != column && change.is_none())
+    }
+
     pub fn has_column_changes(&self) -> bool {
         !self.column_changes.is_empty()
     }
@@ -93,31 +103,95 @@ impl Expiry {
     }
 }
 
+impl ExpiryEntry {
+    /// Returns the column change for the policy of the generation `table`, whose time is in `column`.
+    pub(super) fn build_column_change(
+        table: TableId,
+        column: &ColumnDefinition,
+        seen: &VersionVector,
+        issue_time: i64,
+    ) -> Self {
+        let (column, seen, aged) = (column.clone(), seen.clone(), VersionVector::default());
+        let (times, rule) = (i64::MIN..i64::MIN, ExpiryRule::ColumnChange);
+        Self { table, column, times, issue_time, seen, aged, rule }
+    }
+}
+
+/// The highest open expiry of one column of a generation that a transaction has copied.
+pub struct CopiedBound {
+    /// The column in that generation.
+    pub column: ColumnId,
+    /// From the bound at the cut of the copy to the newest one.
+    times: Range<i64>,
+}
+
+impl CopiedBound {
+    /// Returns whether the copy may have rows that have expired since its cut.
+    pub fn has_advanced(&self) -> bool {
+        !self.times.is_empty()
+    }
+}
+
 impl Storage {
-    /// Returns the column change for a new policy of `table` with `column`, if the table may have an
-    /// open expiry of another column. Its commit must depend on `seen`.
+    /// Returns the column change for the policy of `table`, if it has one. Its commit must depend on `seen`.
     pub fn build_column_change(
         &self,
         table: &CatalogTable,
-        column: &ColumnDefinition,
         seen: &VersionVector,
     ) -> Option<Mutation> {
-        let has_other_bound = self.state.load().replicas.values().any(|replica| {
-            let bounds = Bounds::new(&replica.list_expiries(table.schema.id, &replica.vector));
-            bounds.groups.keys().any(|&(id, change)| id != column.id && change.is_none())
-        });
-        let has_other_policy = table.retention.is_some_and(|policy| policy.column != column.id);
-        (has_other_bound || has_other_policy).then(|| {
-            let entry = ExpiryEntry {
-                table: table.schema.id,
-                column: column.clone(),
-                times: i64::MIN..i64::MIN,
-                issue_time: self.clock.get_unix_microseconds() as i64,
-                seen: seen.clone(),
-                aged: VersionVector::default(),
-                rule: ExpiryRule::ColumnChange,
-            };
-            build_entry_mutation(&EXPIRY_SCHEMA, &[entry])
-        })
+        let (column, time) = (table.find_retention_column()?, self.clock.get_unix_microseconds());
+        let entry = ExpiryEntry::build_column_change(table.schema.id, column, seen, time as i64);
+        Some(build_entry_mutation(&EXPIRY_SCHEMA, &[entry]))
+    }
+
+    /// Returns the open bounds of `generation` at `cut`, for a copy that has read `read_cut`. Returns `None`
+    /// if no replica of this node covers `cut`.
+    pub fn list_copied_bounds(
+        &self,
+        generation: TableId,
+        read_cut: &VersionVector,
+        cut: &VersionVector,
+    ) -> Option<Vec<CopiedBound>> {
+        let state = self.state.load();
+        let valid_cut = state.seals.select_valid_commits(cut);
+        let replica = state.replicas.values().find(|replica| replica.vector.covers(&valid_cut))?;
+        let expiries = replica.list_expiries(generation, &valid_cut);
+        let bounds = Bounds::new(&expiries);
+        // A closed expiry matters only for the rows that the copy has read before it.
+        let is_copied = |expiry: &&Arc<Expiry>| {
+            bounds.is_open(expiry)
+                || !expiry.is_column_change() && !read_cut.contains_commit(expiry.commit)
+        };
+        let expiries = expiries.iter().filter(is_copied);
+        let expiries =
+            expiries.filter(|expiry| !matches!(expiry.entry.rule, ExpiryRule::Purge { .. }));
+        let mut times_by_column = BTreeMap::new();
+        for expiry in expiries {
+            let times = times_by_column.entry(expiry.get_column_id()).or_insert(i64::MIN..i64::MIN);
+            times.end = times.end.max(expiry.entry.times.end);
+            if read_cut.contains_commit(expiry.commit) {
+                times.start = times.start.max(expiry.entry.times.end);
+            }
+        }
+        Some(Vec::from_iter(
+            times_by_column.into_iter().map(|(column, times)| CopiedBound { column, times }),
+        ))
+    }
+
+    /// Returns the expiry that applies `bound` to `column` of the copy `generation`. Its commit must depend
+    /// on `seen`. A row below the bound at the cut of the copy is new, so it is a conflict.
+    pub fn build_copied_expiry(
+        &self,
+        bound: &CopiedBound,
+        (generation, column): (TableId, &ColumnDefinition),
+        seen: &VersionVector,
+    ) -> Mutation {
+        let time = self.clock.get_unix_microseconds() as i64;
+        let entry = ExpiryEntry {
+            times: bound.times.clone(),
+            rule: ExpiryRule::Version4,
+            ..ExpiryEntry::build_column_change(generation, column, seen, time)
+        };
+        build_entry_mutation(&EXPIRY_SCHEMA, &[entry])
     }
 }

@@ -32,6 +32,8 @@ pub struct ExpiryRound {
     cut: VersionVector,
     /// Each with its earlier open expiries by the same column.
     tables: Vec<(Arc<CatalogTable>, Vec<Arc<Expiry>>)>,
+    /// The generations with an open expiry by another column.
+    unclosed_tables: BTreeSet<TableId>,
     /// The argument of [`Storage::report_times`] at each node: one for each table.
     pub probes: Vec<TimeProbe>,
     /// The tables that get no expiry, because the cut lacks acknowledged writes to them.
@@ -79,10 +81,13 @@ impl Storage {
     pub fn start_expiry_round(&self, cut: &VersionVector) -> Option<ExpiryRound> {
         let state = self.state.load();
         let replica = state.replicas.values().find(|replica| replica.vector.covers(cut))?;
+        let mut unclosed_tables = BTreeSet::new();
         let prepare_table = |table: &Arc<CatalogTable>| {
             let column = table.find_retention_column()?.clone();
             let mut expiries = replica.list_expiries(table.schema.id, cut);
             let bounds = Bounds::new(&expiries);
+            unclosed_tables
+                .extend(bounds.has_other_open_bound(column.id).then_some(table.schema.id));
             expiries.retain(|expiry| expiry.entry.column.id == column.id && bounds.is_open(expiry));
             let bounds = expiries.iter().map(|expiry| expiry.entry.times.end);
             let bound = bounds.fold(i64::MIN, i64::max);
@@ -93,6 +98,7 @@ impl Storage {
         (!probes.is_empty()).then(|| ExpiryRound {
             cut: cut.clone(),
             tables,
+            unclosed_tables,
             probes,
             omitted_tables: BTreeSet::new(),
         })
@@ -128,8 +134,16 @@ impl Storage {
             i64::try_from(TimeReport::find_majority_time(reports, node_count)?).ok()?;
         let catalog = self.get_catalog();
         let entries = round.tables.iter().enumerate().filter_map(|(index, (table, _))| {
-            // The policy may have changed while the round waited for a node.
-            catalog.find_table(&table.name).filter(|newest| newest.retention == table.retention)?;
+            // The policy or the generation may have changed while the round waited for a node.
+            let newest = catalog.find_table(&table.name)?;
+            if newest.retention != table.retention || newest.schema.id != table.schema.id {
+                return None;
+            } else if round.unclosed_tables.contains(&table.schema.id) {
+                let TimeProbe { table, column, .. } = &round.probes[index];
+                return Some(ExpiryEntry::build_column_change(
+                    *table, column, &round.cut, issue_time,
+                ));
+            }
             let lowest_times = reports.iter().filter_map(|report| report.lowest_times.get(index));
             round.build_entry(index, issue_time, *lowest_times.min()?)
         });
@@ -172,6 +186,11 @@ impl Storage {
 }
 
 impl ExpiryRound {
+    /// Iterates over the generations of its tables.
+    pub fn list_generations(&self) -> impl Iterator<Item = TableId> {
+        self.probes.iter().map(|probe| probe.table)
+    }
+
     /// Returns the expiry of the table with `index`, if one is due.
     fn build_entry(&self, index: usize, issue_time: i64, lowest_time: i64) -> Option<ExpiryEntry> {
         let ((table, expiries), probe) = (&self.tables[index], &self.probes[index]);
