@@ -1,0 +1,13 @@
+# A staged first load removed the rows of an equal table
+
+**Found by.** An independent test of clients (by a model).
+
+**Symptom.** A transaction created a table and staged 70,000 rows. Its commit turned the rows that another client had committed to an equal table into conflicts.
+
+**Cause.** An adoption replaces the table's generation, and a table without row mutations was no first load, so it skipped the checks of those.
+
+**Fix.** A staged first load is a copy of an empty table: if all nodes are up it fences the table, and it fails with `40001` if an equal one exists. A transaction that fills an equal table later finds its generation replaced, and fails too.
+
+**What remains.** The rows of an equal table at a cut-off node are still listed instead of kept. A table has one generation, and staged rows cannot be in the shared one, where every session could read them.
+
+**Test.** `test_staged_first_load_keeps_the_rows_of_an_equal_table` and `test_append_to_an_equal_table_fails_after_a_staged_first_load` in `tests/system/writes/test_staged_rows.py`.

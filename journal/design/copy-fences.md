@@ -1,0 +1,28 @@
+# Fences around the commit of a table copy
+
+## Problem
+
+A copying `ALTER TABLE`, `VACUUM FULL` and a large write read a table, and commit its removal together with the copy. They checked for earlier writes, but nothing stopped a later
+one. On one node without a fault, the insert of an open transaction became a conflict, and its `TRUNCATE` or retention period was undone without a trace.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| Redirect later changes to the copy in the replay | A copy changes keys, types and column ids, and a large write has computed its rows from the old ones. |
+| Lock the table from the first write of each transaction | One idle transaction would block every migration, and each lock would cross the network. |
+| Only annotate the copy, and fail a commit whose node knows it | Fixes open transactions. It leaves the second between the copy's check and its arrival, in which each write of a busy table is lost. |
+| The annotation, and a fence for the time of the commit | Chosen. |
+
+## Design
+
+Each commit takes a local guard on the ids that it changes. The copy asks all nodes for a fence. A node answers when its guards have ended, and gives out no others until its catalog has
+the copy, the copy has failed, its node is down, or 10 s have passed. The copy then checks for writes once more, and commits. A writer that has waited finds the annotation.
+
+An implicit transaction takes its guard at its first write. So it is planned again before it has done anything, and no statement needs to be replayed after its result was sent.
+A store's transaction is an implicit one, and the store resends a batch that has failed.
+
+The copy checks once before its fence, so that the copy of a busy table fails without delaying the writers. The check after the commit, which could only warn, now runs only if a
+fence may have expired. So a copy has two checks as before.
+
+A network partition refuses no write: the fence ends, and the write is listed.
