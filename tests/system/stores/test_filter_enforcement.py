@@ -139,7 +139,6 @@ def check_store_keeps_its_filter(start_cluster, start_till, schema_name):
     assert (local_store_ids, other_row_count) == ([(17,)], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="a filter is bound again at each use")
 def test_ordinary_role_cannot_replace_the_function_of_a_filter(start_cluster, start_till):
     check_store_keeps_its_filter(start_cluster, start_till, "rumordb")
 
@@ -179,7 +178,6 @@ def check_late_sale_is_accepted(start_cluster, start_till, condition):
     assert fetch_rows(administrator, "SELECT id FROM sales") == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="time conditions are found by name")
 def test_late_sale_is_accepted_if_a_function_reads_the_time(start_cluster, start_till):
     check_late_sale_is_accepted(start_cluster, start_till, "is_recent(sold_at)")
 
@@ -212,7 +210,6 @@ def check_deletion_reaches_the_store(start_cluster, start_till, condition):
     assert fetch_rows(till, "SELECT id FROM local.sales ORDER BY 1") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, reason="time conditions are found by name")
 def test_deletion_reaches_the_store_if_a_function_reads_the_time(start_cluster, start_till):
     check_deletion_reaches_the_store(start_cluster, start_till, "is_recent(sold_at)")
 

@@ -221,7 +221,6 @@ def check_filter_time_zone(start_shop, literal):
     assert actual == ([1, 2, 3], [1, 2, 3], [])
 
 
-@pytest.mark.xfail(strict=True, reason="a filter is evaluated in UTC")
 def test_filter_literal_has_the_time_zone_of_its_session(start_shop):
     check_filter_time_zone(start_shop, "2027-01-01 00:00")
 
@@ -247,7 +246,6 @@ def check_late_sale_applies(start_shop, publication_filter, setup=(), may_be_ref
     assert (list_sale_ids(office, "sales"), fetch_rows(office, REJECTIONS_QUERY)) == ([1], [])
 
 
-@pytest.mark.xfail(strict=True, reason="time conditions are found by name")
 def test_late_sale_applies_with_a_time_condition_below_or(start_shop):
     check_late_sale_applies(
         start_shop,
@@ -284,7 +282,6 @@ def check_copy_follows_filter(start_shop, change):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a filter does not depend on its functions")
 def test_local_copy_follows_a_replaced_filter_function(start_shop):
     check_copy_follows_filter(
         start_shop,

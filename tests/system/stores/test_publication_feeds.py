@@ -99,7 +99,6 @@ def check_late_sale_is_accepted(start_cluster, start_store, condition):
     assert (list_sale_ids(office), fetch_rows(office, REJECTIONS)) == ([1], [])
 
 
-@pytest.mark.xfail(strict=True, reason="time conditions are found by name")
 def test_late_sale_is_accepted_with_time_inside_or(start_cluster, start_store):
     condition = "store_id = current_store() AND sold_at > now() - interval '3 seconds' OR pickup_store_id = current_store()"
     check_late_sale_is_accepted(start_cluster, start_store, condition)
@@ -128,7 +127,6 @@ def check_local_copy_follows_new_filter(start_cluster, start_store, statement):
     assert fetch_rows(till, "SELECT * FROM local.prices ORDER BY 1") == expected_rows
 
 
-@pytest.mark.xfail(strict=True, reason="a filter does not depend on its functions")
 def test_local_copy_follows_replaced_function_of_filter(start_cluster, start_store):
     statement = (
         "CREATE OR REPLACE FUNCTION get_zone(store_id int) RETURNS int LANGUAGE sql RETURN 2"
@@ -157,7 +155,6 @@ def check_local_copy_loads_many_rows(start_cluster, start_store, condition):
     assert fetch_value(till, "SELECT count(*) FROM local.sales") == 50_000
 
 
-@pytest.mark.xfail(strict=True, reason="the reload holds all rows in memory")
 def test_local_copy_loads_many_rows_of_its_store(start_cluster, start_store):
     check_local_copy_loads_many_rows(start_cluster, start_store, "store_id = current_store()")
 
@@ -192,7 +189,6 @@ def check_layout_changes_beside_store(start_cluster, start_store, is_reloading):
         )
 
 
-@pytest.mark.xfail(strict=True, reason="a stalled reload keeps its layout")
 def test_paused_reload_blocks_no_layout_change(start_cluster, start_store):
     check_layout_changes_beside_store(start_cluster, start_store, is_reloading=True)
 

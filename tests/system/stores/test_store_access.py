@@ -129,7 +129,11 @@ def test_broken_filter_delays_sales_and_rejects_none(start_cluster, add_store):
     cluster, store, office, till = start_shop(start_cluster, add_store)
     store.set_links()
     insert_sales(till, [1])
-    cluster.run_statements("ALTER TABLE sales RENAME COLUMN store_id TO shop_id")
+    cluster.run_statements(
+        "ALTER PUBLICATION shop SET TABLE sales WHERE (store_id = current_store() AND note IS NULL)",
+        "ALTER TABLE sales RENAME COLUMN store_id TO shop_id",
+        "ALTER TABLE sales DROP COLUMN note",
+    )
     store.set_links(0)
     wait_for_rows(
         till, "SELECT error LIKE '%invalid filter of table sales%' FROM system.outbox", [(True,)]

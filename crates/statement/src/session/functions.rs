@@ -41,7 +41,11 @@ impl Session {
                         SqlState::UNDEFINED_FUNCTION,
                     )?);
                 }
-                let entries = entries.into_iter().unique_by(|entry| entry.name.clone()).collect();
+                let entries =
+                    entries.into_iter().unique_by(|entry| entry.name.clone()).collect_vec();
+                if !*is_cascading || self.require_superuser("").is_err() {
+                    Box::pin(self.check_functions_are_unpublished(&entries, "drop")).await?;
+                }
                 self.drop_with_dependents(entries, *is_cascading)
             }
         }
@@ -92,6 +96,11 @@ impl Session {
             let previous = self.parse_definition(replaced.find_function_text()).await?;
             check_replacement(&previous, &function, may_replace)?;
             self.require_ownership(replaced)?;
+            // A filter follows the replacement only of a function that no ordinary role can replace.
+            if replaced.owner.is_some() {
+                let functions = std::slice::from_ref(replaced);
+                Box::pin(self.check_functions_are_unpublished(functions, "replace")).await?;
+            }
             self.change_catalog(|catalog| Ok(catalog.build_drop_mutation(replaced)))?;
         } else if may_replace {
             self.check_catalog_is_complete(DdlKind::Relation)?;

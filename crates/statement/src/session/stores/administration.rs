@@ -1,13 +1,17 @@
 //! Executes the statements that create and remove publications and stores.
 
-use itertools::Itertools;
-use rumordb_catalog::{DatabasePrivilege, Permission, RoleId, SchemaPrivilege};
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use std::sync::Arc;
 
-use super::publication::{Filter, PublicationEntry};
+use datafusion::sql::sqlparser::ast::Expr;
+use itertools::Itertools;
+use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission, RoleId, SchemaPrivilege};
+use rumordb_types::{SqlError, SqlResult, SqlState, Value};
+
+use super::filter::{FilterBinder, FilterBinding, join_conditions, remove_search_path};
+use super::publication::{Publication, PublicationEntry};
 use super::{ROLE_PREFIX, build_text_argument};
 use crate::parser::syntax::{self, quote_name, quote_relation_name};
-use crate::parser::{self, PublicationItem, StoreStatement};
+use crate::parser::{PublicationItem, StoreStatement};
 use crate::plan::STORE_SCHEMA;
 use crate::session::Session;
 use crate::values::add_location;
@@ -24,11 +28,11 @@ impl Session {
         self.check_store_schema_owners()?;
         match statement {
             StoreStatement::CreatePublication { name, items } => {
-                if self.has_publication(name).await? {
+                if self.find_publication(name).await?.is_some() {
                     let message = format!("publication \"{name}\" already exists");
                     return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
                 }
-                let tables = self.encode_items(items).await?;
+                let tables = self.encode_items(items, Vec::new()).await?;
                 if !self.has_store_tables() {
                     self.run_sql(include_str!("tables.sql"), &[]).await?;
                 }
@@ -37,19 +41,19 @@ impl Session {
                 Ok("CREATE PUBLICATION")
             }
             StoreStatement::AlterPublication { name, items } => {
-                self.require_publication(name).await?;
-                let tables = self.encode_items(items).await?;
+                let entries = PublicationEntry::decode_list(&self.get_publication(name).await?)?;
+                let tables = self.encode_items(items, entries).await?;
                 let sql = "UPDATE rumordb_stores.publications SET tables = $2 WHERE name = $1";
                 self.run_sql(sql, &[name, &tables].map(|text| build_text_argument(text))).await?;
                 Ok("ALTER PUBLICATION")
             }
             StoreStatement::DropPublication { name, if_exists } => {
-                match self.require_publication(name).await {
+                match self.get_publication(name).await {
                     Err(error) if *if_exists && error.state == SqlState::UNDEFINED_OBJECT => {
                         self.add_notice(format!("{error}, skipping"))
                     }
                     Err(error) => return Err(error),
-                    Ok(()) => self.drop_publication(name).await?,
+                    Ok(_) => self.drop_publication(name).await?,
                 }
                 Ok("DROP PUBLICATION")
             }
@@ -88,18 +92,76 @@ impl Session {
         self.get_transaction_catalog().find_schema(STORE_SCHEMA).is_some()
     }
 
-    async fn has_publication(&mut self, name: &str) -> SqlResult<bool> {
-        let sql = "SELECT name FROM rumordb_stores.publications WHERE name = $1";
-        Ok(self.has_store_tables()
-            && !self.query_rows(sql, &[build_text_argument(name)]).await?.is_empty())
+    /// Returns the name and the stored tables of each publication.
+    async fn list_publications(&mut self) -> SqlResult<Vec<(String, String)>> {
+        if !self.has_store_tables() {
+            return Ok(Vec::new());
+        }
+        let rows = self.query_rows("SELECT name, tables FROM rumordb_stores.publications", &[]);
+        let convert_row = |row: Vec<Value>| match row.into_iter().collect_tuple() {
+            Some((Value::Text(name), Value::Text(tables))) => Ok((name, tables)),
+            _ => Err(SqlError::internal("a publication has other columns")),
+        };
+        rows.await?.into_iter().map(convert_row).collect()
     }
 
-    async fn require_publication(&mut self, name: &str) -> SqlResult<()> {
+    /// Returns the stored tables of the publication `name`, if it exists.
+    async fn find_publication(&mut self, name: &str) -> SqlResult<Option<String>> {
+        let mut publications = self.list_publications().await?.into_iter();
+        Ok(publications.find(|(other, _)| other == name).map(|(_, tables)| tables))
+    }
+
+    async fn get_publication(&mut self, name: &str) -> SqlResult<String> {
         let message = format!("publication \"{name}\" does not exist");
-        self.has_publication(name)
-            .await?
-            .then_some(())
-            .ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, message))
+        let tables = self.find_publication(name).await?;
+        tables.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, message))
+    }
+
+    /// Fails if the filter of a publication calls one of `functions`, which the statement would `verb`.
+    pub(in crate::session) async fn check_functions_are_unpublished(
+        &mut self,
+        functions: &[Arc<CatalogTable>],
+        verb: &str,
+    ) -> SqlResult<()> {
+        if functions.iter().all(|function| function.is_temporary()) {
+            return Ok(());
+        }
+        let catalog = self.snapshot.catalog.clone();
+        // Only a superuser can read the publications, or have changed one in the open transaction.
+        let publications = if self.require_superuser("").is_ok() && self.has_written_publications()
+        {
+            let publications = self.list_publications().await;
+            self.snapshot.catalog = catalog.clone();
+            publications?
+        } else {
+            let mut session = Self::start_internal(self.node.clone())?;
+            session.join_token(&self.token);
+            session.list_publications().await?
+        };
+        for (name, text) in publications {
+            let publication = Publication::resolve(&self.node, catalog.clone(), text, None).await?;
+            let is_changed = |called: &&Arc<CatalogTable>| {
+                functions.iter().any(|entry| entry.name == called.name)
+            };
+            if let Some(function) = publication.list_functions().find(is_changed) {
+                let message = format!(
+                    "cannot {verb} function {} because publication \"{name}\" depends on it",
+                    function.name
+                );
+                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .with_hint(
+                        "A superuser must first change the filter with ALTER PUBLICATION.",
+                    ));
+            }
+        }
+        Ok(())
+    }
+
+    fn has_written_publications(&self) -> bool {
+        let table = self.snapshot.catalog.find_relation_in(STORE_SCHEMA, "publications");
+        table.is_some_and(|table| {
+            self.transaction.writes.list_mutations(table.schema.id).next().is_some()
+        })
     }
 
     async fn drop_publication(&mut self, name: &str) -> SqlResult<()> {
@@ -118,7 +180,7 @@ impl Session {
 
     /// Makes the existing role `store_<id>` that of a store, or changes its publication.
     async fn add_store(&mut self, id: i32, publication: &str) -> SqlResult<()> {
-        self.require_publication(publication).await?;
+        self.get_publication(publication).await?;
         let sql = format!(
             "INSERT INTO rumordb_stores.subscriptions VALUES ({id}, $1) \
              ON CONFLICT (store_id) DO UPDATE SET publication = $1"
@@ -146,8 +208,13 @@ impl Session {
         self.run_sql(&sql, &[]).await.map(drop)
     }
 
-    /// Checks the tables and filters of `items`, and returns their stored form.
-    async fn encode_items(&mut self, items: &[PublicationItem]) -> SqlResult<String> {
+    /// Binds the tables and filters of `items`, and returns their stored form. A table of `previous_entries`
+    /// keeps its name at the stores.
+    async fn encode_items(
+        &mut self,
+        items: &[PublicationItem],
+        previous_entries: Vec<PublicationEntry>,
+    ) -> SqlResult<String> {
         let mut entries = Vec::new();
         for (name, filter) in items {
             self.snapshot.catalog = self.get_catalog();
@@ -156,24 +223,60 @@ impl Session {
                 let message = format!("cannot publish the temporary or internal table \"{name}\"");
                 return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
             }
-            let format_filter = |filter| syntax::format_node(filter, parser::parse_expression);
-            let filter = filter.as_ref().map(format_filter).transpose()?;
-            let (relation, alias) =
-                (quote_relation_name(&table.sql_name), quote_name(&table.sql_name.name));
-            let condition = Filter::parse(filter.as_deref(), "0")?.format_condition();
-            let sql = format!("EXPLAIN SELECT 1 FROM {relation} AS {alias} WHERE {condition}");
-            let plan = self.run_sql(&sql, &[]).await;
-            plan.map_err(|error| add_location(error, format_args!("filter of table {name}")))?;
-            entries.push(PublicationEntry {
-                name: table.sql_name.clone(),
-                table_id: table.privilege_id,
-                filter,
-            });
+            let is_same_table = |entry: &&PublicationEntry| {
+                entry
+                    .find_source(&self.snapshot.catalog)
+                    .is_some_and(|source| source.name == table.name)
+            };
+            let names = previous_entries.iter().filter(is_same_table);
+            let published_name = names.map(PublicationEntry::get_published_name).exactly_one().ok();
+            let published_name = published_name.filter(|known| *known != table.sql_name.name);
+            let published_name = published_name.map(str::to_owned);
+            let (filter, binding) = match filter {
+                Some(filter) => Some(self.define_filter(table.clone(), filter.clone()).await),
+                None => None,
+            }
+            .transpose()
+            .map_err(|error| add_location(error, format_args!("filter of table {name}")))?
+            .unzip();
+            let (name, table_id) = (table.sql_name.clone(), table.privilege_id);
+            entries.push(PublicationEntry { name, table_id, filter, binding, published_name });
         }
-        if let Some(name) = entries.iter().map(|entry| &entry.name.name).duplicates().next() {
+        let names = entries
+            .iter()
+            .flat_map(|entry| [&*entry.name.name, entry.get_published_name()].into_iter().dedup());
+        if let Some(name) = names.duplicates().next() {
             let message = format!("a publication cannot have two tables called \"{name}\"");
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
+        for PublicationEntry { name, published_name, .. } in &entries {
+            if let Some(published_name) = published_name {
+                self.add_notice(format!(
+                    "table {name} keeps the name {published_name} at the stores"
+                ));
+            }
+        }
         serde_json::to_string(&entries).map_err(|error| SqlError::internal(error.to_string()))
+    }
+
+    /// Returns the stored text and the binding of the filter `expression` of `table`.
+    async fn define_filter(
+        &mut self,
+        table: Arc<CatalogTable>,
+        expression: Expr,
+    ) -> SqlResult<(String, FilterBinding)> {
+        let mut context = self.build_query_context();
+        let bind_filter = move || {
+            let name_scope = remove_search_path(&mut context);
+            let filter =
+                FilterBinder::new(&context, &table, name_scope).define_filter(expression)?;
+            let (relation, alias) =
+                (quote_relation_name(&table.sql_name), quote_name(&table.sql_name.name));
+            let condition = join_conditions([&filter.0], "0")?;
+            Ok((filter, format!("EXPLAIN SELECT 1 FROM {relation} AS {alias} WHERE {condition}")))
+        };
+        let (filter, sql) = self.node.run_planning(bind_filter).await?;
+        // The optimizer evaluates the constants.
+        self.run_sql(&sql, &[]).await.map(|_| filter)
     }
 }

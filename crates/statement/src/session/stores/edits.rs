@@ -14,7 +14,7 @@ use rumordb_transaction::{RowReservation, apply_operation};
 use rumordb_types::{Assignment, ColumnId, Operation, SqlError, SqlResult, SqlState, Stamp, Value};
 
 use super::commit_groups::Entry;
-use super::publication::{Filter, LOOKUP_TIMEOUT, list_published_columns};
+use super::publication::{LOOKUP_TIMEOUT, list_published_columns};
 use super::validation::{Resolution, Validator};
 use crate::plan::check::{Condition, compute_increment_bounds};
 use crate::session::Session;
@@ -206,13 +206,12 @@ impl Validator {
     ) -> SqlResult<()> {
         let (published, table) =
             (&self.publication.tables[index], &self.publication.sources[index]);
-        let (schema, text) = (&table.schema, published.filter.clone());
+        let (schema, filter) = (&table.schema, self.publication.get_filter(index)?);
         let edits = operations.iter().filter(|operation| is_edit(operation));
         let keys = edits.map(|operation| extract_key(table, operation)).unique().collect_vec();
-        if keys.is_empty() || text.is_none() {
+        if keys.is_empty() || published.filter.is_none() {
             return Ok(());
         }
-        let filter = session.node.run_planning(move || Filter::parse(text.as_deref(), "0")).await?;
         let store_column =
             published.store_column.map(|column| list_published_columns(table)[column]);
         let key_position =

@@ -29,7 +29,9 @@ use rumordb_store::message::{
 use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::publication::{Filter, Publication, join_conditions, list_published_columns};
+use super::filter::join_conditions;
+use super::publication::{Publication, list_published_columns};
+use super::reload::Reload;
 use super::{build_text_argument, is_replicated_cut, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
 use crate::parser::syntax::{quote_name, quote_relation_name};
@@ -41,8 +43,6 @@ use crate::values::{convert_computed_columns, read_rows};
 const ROUND_DELAY: Duration = Duration::from_millis(1500);
 /// The smaller groups that a gateway reads at the same time, and also the pages of reloads.
 const CONCURRENT_READ_COUNT: usize = 2;
-/// A page ends with the batch that reaches this size.
-const PAGE_BYTES: usize = 256 << 10;
 /// The boots of one request. Only a store that starts this often while it is offline has more.
 const MAX_BOOT_COUNT: usize = 1000;
 const STORE_VALUE: &str = "\"rumordb stores\".\"rumordb store id\"";
@@ -56,7 +56,7 @@ pub struct FeedRounds {
     /// The cut of the last round that has had one.
     last_cut: Mutex<Cut>,
     group_permits: Semaphore,
-    page_permits: Semaphore,
+    pub(super) page_permits: Semaphore,
 }
 
 struct Group {
@@ -76,19 +76,12 @@ struct Member {
 type RoutedChanges = HashMap<Option<i32>, Vec<u8>>;
 
 /// The reads of a publication for some stores, at one cut.
-struct FeedReader {
+pub(super) struct FeedReader {
     session: Session,
-    publication: Arc<Publication>,
+    pub publication: Arc<Publication>,
     store_ids: Vec<i32>,
     /// The text of the cut.
     cut: String,
-}
-
-/// The remaining rows of a reload. It keeps its cut readable.
-pub(super) struct Reload {
-    reader: FeedReader,
-    table_index: usize,
-    batches: Option<BatchStream>,
 }
 
 /// Returns the response to `request` of `store_id`, and the reload that it starts, if any.
@@ -127,10 +120,14 @@ async fn read_changes_since_cut(
     {
         let (sender, response) = oneshot::channel();
         let member = Member { store_id, boot_ids: request.boot_ids.clone(), sender };
+        let has_join =
+            (0..publication.tables.len()).any(|index| needs_store_join(&publication, index));
         let group = Group { publication, since, members: Vec::new() };
         join_round(node, (request.tables_hash, text), group, member);
         match response.await.map_err(|_| SqlError::internal("the round of changes has panicked"))? {
             Ok(Some(response)) => return Ok((response, None)),
+            // The query of a single store has no join, and so needs little memory.
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY && has_join => {}
             Err(error) if error.state != SqlState::SNAPSHOT_TOO_OLD => return Err(error),
             _ => {}
         }
@@ -152,7 +149,7 @@ async fn start_reload(
     let cut = node.replication.choose_cut(&token).await?.cut;
     let mut reader = FeedReader::open(node.clone(), publication.clone(), vec![store_id], cut)?;
     let position = reader.read_positions(&request.boot_ids).await?(store_id);
-    let reload = Reload { reader, table_index: 0, batches: None };
+    let reload = Reload::start(node.clone(), reader);
     Ok((Response::Reload(position, publication.tables.clone()), Some(reload)))
 }
 
@@ -271,34 +268,6 @@ async fn read_group_changes(
     Ok(group.members.iter().map(build_response).collect())
 }
 
-impl Reload {
-    /// Returns the index of a table and some of its encoded rows, or `None` after the last.
-    pub async fn read_page(&mut self) -> SqlResult<Option<(usize, Bytes)>> {
-        let node = self.reader.session.node.clone();
-        let _permit = node.feed_rounds.page_permits.acquire().await;
-        while self.table_index < self.reader.publication.tables.len() {
-            let (index, mut page) = (self.table_index, Vec::new());
-            let batches = match &mut self.batches {
-                Some(batches) => batches,
-                None => self.batches.insert(self.reader.stream_changes(index, "").await?),
-            };
-            while page.len() < PAGE_BYTES {
-                let Some(batch) = batches.try_next().await? else {
-                    (self.table_index, self.batches) = (index + 1, None);
-                    break;
-                };
-                page.extend(
-                    self.reader.encode_changes(index, batch).await?.into_values().flatten(),
-                );
-            }
-            if !page.is_empty() {
-                return Ok(Some((index, page.into())));
-            }
-        }
-        Ok(None)
-    }
-}
-
 impl FeedReader {
     /// Starts a transaction at `cut`, joined with the definitions of `publication`.
     fn open(
@@ -307,8 +276,16 @@ impl FeedReader {
         store_ids: Vec<i32>,
         mut cut: Cut,
     ) -> SqlResult<Self> {
-        publication.sources.iter().for_each(|table| cut.join(&table.creation));
+        let definitions = publication.sources.iter().chain(publication.list_functions());
+        definitions.for_each(|definition| cut.join(&definition.creation));
         let (text, mut session) = (format_cut(&node, &cut)?, Session::start_internal(node)?);
+        // All filters of a publication have the time zone of one statement.
+        let filters = (0..publication.tables.len()).map(|index| publication.get_filter(index));
+        let filters: Vec<_> = filters.try_collect()?;
+        let zone = filters.iter().find_map(|filter| filter.time_zone.clone());
+        session.apply_startup_parameters(
+            zone.map(|zone| ("TimeZone".into(), zone)).into_iter().collect(),
+        )?;
         session.record_read(cut, Vec::new(), Default::default());
         Ok(Self { session, publication, store_ids, cut: text })
     }
@@ -332,14 +309,29 @@ impl FeedReader {
     }
 
     /// Returns the store or NULL, the sign and the published columns of the changes of the table with `index`.
-    async fn stream_changes(&mut self, index: usize, since: &str) -> SqlResult<BatchStream> {
+    pub async fn stream_changes(&mut self, index: usize, since: &str) -> SqlResult<BatchStream> {
         let (publication, store_ids) = (self.publication.clone(), self.store_ids.clone());
         let format_query = move || format_change_query(&publication, index, &store_ids);
         let query = self.session.node.run_planning(format_query).await?;
-        self.session.stream_rows(&query, &[build_text_argument(since)]).await
+        let batches = self.session.stream_rows(&query, &[build_text_argument(since)]).await?;
+        // The query names the table, its columns and its functions, and the cut can have later DDL on them.
+        let is_unchanged = |known: &Arc<CatalogTable>| {
+            self.session.snapshot.catalog.find_relation(&known.name).is_some_and(|planned| {
+                planned.schema == known.schema
+                    && planned.find_function_text() == known.find_function_text()
+            })
+        };
+        let source = &self.publication.sources[index];
+        if is_unchanged(source)
+            && self.publication.get_filter(index)?.functions.values().all(is_unchanged)
+        {
+            return Ok(batches);
+        }
+        let message = format!("the definition or the filter of table {} has changed", source.name);
+        Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message))
     }
 
-    async fn encode_changes(
+    pub async fn encode_changes(
         &mut self,
         index: usize,
         batch: RecordBatch,
@@ -366,17 +358,25 @@ fn format_change_query(
     let (table, alias) = (&publication.tables[index], quote_name(&publication.tables[index].name));
     let format_column =
         |index: usize| format!("{alias}.{}", quote_name(&table.columns[index].1.name));
-    let mut filter = Filter::parse(table.filter.as_deref(), STORE_VALUE)?;
-    let (mut store_value, mut join) = ("NULL", String::new());
-    if filter.depends_on_store {
-        let rows = store_ids.iter().map(|id| format!("({id})")).join(", ");
-        store_value = STORE_VALUE;
-        join = format!(", (VALUES {rows}) AS \"rumordb stores\" (\"rumordb store id\")");
-    }
+    let (filter, mut join) = (publication.get_filter(index)?, String::new());
     // This condition reaches the scan, so the rows of other gateways' stores stay at their replicas.
     let scan_condition =
         |column| format!("{} IN ({})", format_column(column), store_ids.iter().join(", "));
-    filter.row_conditions.extend(table.store_column.map(scan_condition));
+    let store_value = match (store_ids, table.store_column) {
+        _ if !filter.depends_on_store => "NULL".to_owned(),
+        ([store_id], _) => store_id.to_string(),
+        (_, Some(column)) => format!(
+            "CAST(CASE WHEN {} THEN {} END AS integer)",
+            scan_condition(column),
+            format_column(column)
+        ),
+        _ => {
+            let rows = store_ids.iter().map(|id| format!("({id})")).join(", ");
+            join = format!(", (VALUES {rows}) AS \"rumordb stores\" (\"rumordb store id\")");
+            STORE_VALUE.to_owned()
+        }
+    };
+    let store_condition = table.store_column.map(scan_condition).or(filter.store_condition.clone());
     let name = quote_relation_name(&publication.sources[index].sql_name);
     // A removed row may have satisfied the conditions on the time when it was sent.
     Ok(format!(
@@ -385,9 +385,15 @@ fn format_change_query(
          WHERE {} AND (rumordb_sign < 0 OR {})",
         (0..table.columns.len()).map(format_column).join(", "),
         name.replace('\'', "''"),
-        join_conditions(filter.store_condition.iter().chain(&filter.row_conditions)),
-        join_conditions(&filter.time_conditions),
+        join_conditions(store_condition.iter().chain(&filter.row_conditions), &store_value)?,
+        join_conditions(&filter.time_conditions, &store_value)?,
     ))
+}
+
+/// Returns whether the query of several stores joins the table with `index` with their ids.
+fn needs_store_join(publication: &Publication, index: usize) -> bool {
+    publication.tables[index].store_column.is_none()
+        && publication.get_filter(index).is_ok_and(|filter| filter.depends_on_store)
 }
 
 /// Encodes a `batch` of [`FeedReader::stream_changes`]. `primary_key` indexes the published columns.

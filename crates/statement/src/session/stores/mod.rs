@@ -12,9 +12,11 @@ mod commit_groups;
 mod definitions;
 mod edits;
 mod feed;
+mod filter;
 mod forwarding;
 mod publication;
 mod receipts;
+mod reload;
 mod till;
 mod validation;
 
@@ -32,8 +34,8 @@ use rumordb_store::transaction::ReadPosition;
 use rumordb_types::{ColumnType, Cut, ExclusiveTable, SqlError, SqlResult, SqlState, Value};
 
 pub use self::feed::FeedRounds;
-use self::feed::Reload;
 use self::forwarding::Forwarder;
+use self::reload::Reload;
 use super::changes::{decode_cut, parse_cut};
 use super::{Arguments, BatchStream, Outcome, RowSource, Rows, Session, describe_backup_call};
 use crate::node::Node;
@@ -148,7 +150,7 @@ impl Session {
                 (response, GatewayState { forwarder, reload })
             }
             Request::ReadPage => {
-                let mut reload = reload.ok_or_else(|| build_message_error("no reload is open"))?;
+                let reload = reload.ok_or_else(|| build_message_error("no reload is open"))?;
                 let page = reload.read_page().await?;
                 let reload = page.is_some().then_some(reload);
                 (Response::Page(page), GatewayState { forwarder, reload })

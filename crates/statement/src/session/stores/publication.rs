@@ -1,10 +1,11 @@
 //! The tables that a store may read and write, and their filters.
+//!
+//! An entry publishes the table that has its name. Once a rename has vacated that name, it publishes the table
+//! that has the new one, and so on. So it follows each rename, swap, copy and restore.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable, Privilege, RelationName, SchemaPrivilege};
 use rumordb_replication::ReadPlan;
@@ -13,43 +14,62 @@ use rumordb_store::transaction::WriteKind;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, TableId, Value};
 use serde::{Deserialize, Serialize};
 
+use super::filter::{Filter, FilterBinder, FilterBinding, build_legacy_scope, remove_search_path};
 use super::get_store_table;
 use crate::node::Node;
-use crate::parser::{self, syntax};
 use crate::plan::check::list_current_checks;
+use crate::plan::query::QueryContext;
 use crate::principal::Principal;
+use crate::session::Session;
 
 pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-/// The functions that return the time. `age` does so with one argument.
-const CLOCK_FUNCTIONS: [&str; 10] = [
-    "age",
-    "clock_timestamp",
-    "current_date",
-    "current_time",
-    "current_timestamp",
-    "localtime",
-    "localtimestamp",
-    "now",
-    "statement_timestamp",
-    "transaction_timestamp",
-];
-/// The functions whose values or effects do not follow from a row and the time.
-const FORBIDDEN_FUNCTIONS: [&str; 6] = [
-    "gen_random_uuid",
-    "next_id",
-    "pg_cancel_backend",
-    "pg_terminate_backend",
-    "random",
-    "set_config",
-];
 
 /// The stored form of a table of a publication.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PublicationEntry {
+    /// The name that the table had at the definition.
     pub name: RelationName,
-    /// The privilege id, by which the table is found if no table has `name`.
+    /// The privilege id that it had.
     pub table_id: TableId,
     pub filter: Option<String>,
+    /// Earlier releases store none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub binding: Option<FilterBinding>,
+    /// The name at the stores, if an earlier definition has published the table under another than `name`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub published_name: Option<String>,
+}
+
+impl PublicationEntry {
+    pub fn decode_list(text: &str) -> SqlResult<Vec<Self>> {
+        serde_json::from_str(text)
+            .map_err(|error| SqlError::internal(format!("invalid publication: {error}")))
+    }
+
+    pub fn find_source<'a>(&self, catalog: &'a Catalog) -> Option<&'a Arc<CatalogTable>> {
+        catalog.follow_table_name(&self.name.to_string())
+    }
+
+    pub fn get_published_name(&self) -> &str {
+        self.published_name.as_ref().unwrap_or(&self.name.name)
+    }
+
+    /// Returns the filter of `source`. The inner error says that DDL has broken it.
+    fn resolve_filter(
+        &self,
+        context: &QueryContext,
+        source: &CatalogTable,
+    ) -> SqlResult<SqlResult<Arc<Filter>>> {
+        let Some(text) = &self.filter else { return Ok(Ok(Arc::default())) };
+        let binder = FilterBinder::new(context, source, build_legacy_scope(context));
+        match binder.resolve_filter(text, self.table_id, self.binding.as_ref()) {
+            Ok(filter) => Ok(Ok(filter.into())),
+            Err(error) if matches!(&error.state.0[..2], b"0A" | b"22" | b"3F" | b"42") => {
+                Ok(Err(build_invalid_filter_error(source, &error)))
+            }
+            Err(error) => Err(error),
+        }
+    }
 }
 
 /// The tables of a publication that exist in one catalog.
@@ -58,24 +78,10 @@ pub(super) struct Publication {
     pub sources: Vec<Arc<CatalogTable>>,
     /// The description of each of `sources`.
     pub tables: Vec<PublishedTable>,
+    /// The filter of each of `sources`.
+    filters: Vec<SqlResult<Arc<Filter>>>,
     /// The stored form from which these derive.
     text: String,
-}
-
-/// The conditions of a filter, as SQL text.
-#[derive(Default)]
-pub(super) struct Filter {
-    /// The column of a condition `column = current_store()`.
-    store_column: Option<String>,
-    /// The other conditions that a store's inserts must satisfy.
-    pub row_conditions: Vec<String>,
-    /// Those that read the time and not the store. They limit only the local copy, because a sale can
-    /// arrive days later.
-    pub time_conditions: Vec<String>,
-    /// The text of the condition of `store_column`.
-    pub store_condition: Option<String>,
-    /// Whether any condition calls `current_store()`.
-    pub depends_on_store: bool,
 }
 
 impl Publication {
@@ -86,15 +92,62 @@ impl Publication {
         cached: Option<Arc<Self>>,
     ) -> SqlResult<Arc<Self>> {
         let read_plan = node.replication.choose_cut(&Default::default()).await?;
-        let name = read_text(node, &read_plan, "subscriptions", Value::Integer(store_id.into()));
-        let text = read_text(node, &read_plan, "publications", Value::Text(name.await?)).await?;
+        let key = Value::Integer(store_id.into());
+        let name = read_text(node, &read_plan, "subscriptions", key).await?;
+        let text = read_text(node, &read_plan, "publications", Value::Text(name.clone())).await?;
         let catalog = node.replication.get_storage().get_catalog();
-        match cached {
-            Some(cached) if cached.text == text && Arc::ptr_eq(&cached.catalog, &catalog) => {
-                Ok(cached)
+        match cached.filter(|cached| cached.text == text) {
+            Some(cached) if Arc::ptr_eq(&cached.catalog, &catalog) => Ok(cached),
+            cached => {
+                let is_first_use = cached.is_none();
+                let publication = Self::resolve(node, catalog, text, cached).await?;
+                for message in publication.list_unenforced_filters().filter(|_| is_first_use) {
+                    tracing::warn!(publication = name, store_id, "{message}");
+                }
+                Ok(publication.into())
             }
-            _ => node.run_planning(move || Self::resolve(catalog, text).map(Arc::new)).await,
         }
+    }
+
+    /// Returns the publication with the stored `text` in `catalog`. `cached` is the same in another catalog.
+    pub async fn resolve(
+        node: &Arc<Node>,
+        catalog: Arc<Catalog>,
+        text: String,
+        cached: Option<Arc<Self>>,
+    ) -> SqlResult<Self> {
+        let mut context = Session::start_internal(node.clone())?.build_query_context();
+        context.name_scope.catalog = catalog.clone();
+        remove_search_path(&mut context);
+        let resolve_entries = move || {
+            let (mut sources, mut tables, mut filters) = (Vec::new(), Vec::new(), Vec::new());
+            for entry in PublicationEntry::decode_list(&text)? {
+                let Some(source) = entry.find_source(&catalog) else { continue };
+                let name = entry.get_published_name();
+                let unchanged =
+                    cached.as_ref().and_then(|old| old.find_filter(name, source, &catalog));
+                let filter = match unchanged {
+                    Some(filter) => Ok(filter),
+                    None => entry.resolve_filter(&context, source)?,
+                };
+                tables.push(describe_table(&catalog, source, name, filter.as_deref().ok())?);
+                sources.push(source.clone());
+                filters.push(filter);
+            }
+            Ok(Self { catalog, sources, tables, filters, text })
+        };
+        node.run_planning(resolve_entries).await
+    }
+
+    /// Returns the filter of the table with `index`. Fails with SQLSTATE 55000 if DDL has broken it, so that the
+    /// store keeps its transactions until that is repaired.
+    pub fn get_filter(&self, index: usize) -> SqlResult<&Arc<Filter>> {
+        self.filters[index].as_ref().map_err(Clone::clone)
+    }
+
+    /// Iterates over the SQL functions of all filters.
+    pub fn list_functions(&self) -> impl Iterator<Item = &Arc<CatalogTable>> {
+        self.filters.iter().flatten().flat_map(|filter| filter.functions.values())
     }
 
     /// Returns the index of the table that stores call `name`.
@@ -132,72 +185,33 @@ impl Publication {
                 .any(|kind| self.find_missing_privilege(principal, index, kind).is_none())
     }
 
-    fn resolve(catalog: Arc<Catalog>, text: String) -> SqlResult<Self> {
-        let entries: Vec<PublicationEntry> = serde_json::from_str(&text)
-            .map_err(|error| SqlError::internal(format!("invalid publication: {error}")))?;
-        let (mut sources, mut tables) = (Vec::new(), Vec::new());
-        for entry in entries {
-            if let Some(source) = catalog.follow_table_name(&entry.name.to_string()) {
-                tables.push(describe_table(&catalog, source, entry)?);
-                sources.push(source.clone());
-            }
-        }
-        Ok(Self { catalog, sources, tables, text })
+    fn list_unenforced_filters(&self) -> impl Iterator<Item = String> {
+        self.sources.iter().zip(&self.filters).filter_map(|(table, filter)| {
+            let (name, feature) = (&table.name, filter.as_ref().ok()?.unenforced_feature.as_ref()?);
+            Some(format!("the filter of table {name} cannot be enforced, because it has {feature}"))
+        })
+    }
+
+    /// Returns the filter of the table that stores call `name`, if it means the same for `source` in `catalog`.
+    fn find_filter(
+        &self,
+        name: &str,
+        source: &Arc<CatalogTable>,
+        catalog: &Catalog,
+    ) -> Option<Arc<Filter>> {
+        let index =
+            self.find_table(name).filter(|&index| Arc::ptr_eq(&self.sources[index], source))?;
+        let is_unchanged = |(name, function): (&String, &Arc<CatalogTable>)| {
+            catalog.find_relation(name).is_some_and(|current| Arc::ptr_eq(current, function))
+        };
+        self.filters[index].clone().ok().filter(|filter| filter.functions.iter().all(is_unchanged))
     }
 }
 
-impl Filter {
-    /// Parses the stored `text`, with the SQL `store_value` in place of `current_store()`.
-    pub fn parse(text: Option<&str>, store_value: &str) -> SqlResult<Self> {
-        let mut filter = Self::default();
-        let Some(expression) = text.map(parser::parse_expression).transpose()? else {
-            return Ok(filter);
-        };
-        let is_forbidden = |part: &Expr| {
-            syntax::is_subquery(part)
-                || calls_function(part, &FORBIDDEN_FUNCTIONS)
-                || matches!(part, Expr::Value(literal) if matches!(literal.value, ast::Value::Placeholder(_)))
-        };
-        if syntax::contains_expression(&expression, is_forbidden) {
-            return Err(SqlError::unsupported(
-                "a subquery, a parameter or a volatile function in the filter of a publication",
-            ));
-        }
-        let store_value = parser::parse_expression(store_value)?;
-        for condition in syntax::split_conjunction(&expression) {
-            let (mut bound, mut calls_store) = (condition.clone(), false);
-            let _ = ast::visit_expressions_mut(&mut bound, |part| {
-                if is_store_call(part) {
-                    (*part, calls_store) = (Expr::Nested(store_value.clone().into()), true);
-                }
-                ControlFlow::<()>::Continue(())
-            });
-            let text = format!("({})", syntax::format_node(&bound, parser::parse_expression)?);
-            let reads_time = |part: &Expr| calls_function(part, &CLOCK_FUNCTIONS);
-            filter.depends_on_store |= calls_store;
-            if filter.store_column.is_none()
-                && let Some(column) = match_store_column(condition)
-            {
-                (filter.store_column, filter.store_condition) = (Some(column), Some(text));
-            } else if !calls_store && syntax::contains_expression(condition, reads_time) {
-                filter.time_conditions.push(text);
-            } else {
-                filter.row_conditions.push(text);
-            }
-        }
-        Ok(filter)
-    }
-
-    /// Returns the conjunction of all conditions.
-    pub fn format_condition(&self) -> String {
-        let conditions = self.store_condition.iter().chain(&self.row_conditions);
-        join_conditions(conditions.chain(&self.time_conditions))
-    }
-}
-
-/// Returns the conjunction of `conditions`.
-pub(super) fn join_conditions<'a>(conditions: impl IntoIterator<Item = &'a String>) -> String {
-    ["true"].into_iter().chain(conditions.into_iter().map(String::as_str)).join(" AND ")
+/// Returns the error for a filter of `table` that DDL has broken, so that it fails with `cause`.
+pub(super) fn build_invalid_filter_error(table: &CatalogTable, cause: &SqlError) -> SqlError {
+    let message = format!("the publication has an invalid filter of table {}: {cause}", table.name);
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }
 
 /// Returns the indices in `table` of the columns of its [`PublishedTable`].
@@ -227,54 +241,27 @@ async fn read_text(
 fn describe_table(
     catalog: &Catalog,
     table: &CatalogTable,
-    entry: PublicationEntry,
+    name: &str,
+    filter: Option<&Filter>,
 ) -> SqlResult<PublishedTable> {
     let columns = list_published_columns(table).into_iter();
     let columns = columns
         .map(|index| (table.schema.columns[index].id, table.definition.columns[index].clone()))
         .collect_vec();
-    let store_column = Filter::parse(entry.filter.as_deref(), "0")?.store_column;
+    let store_column = filter.and_then(|filter| filter.store_column.as_ref());
     let store_column = columns.iter().position(|(_, column)| {
         use ColumnType::{BigInt, Integer, SmallInt};
-        Some(&column.name) == store_column.as_ref()
+        Some(&column.name) == store_column
             && matches!(column.column_type, SmallInt | Integer | BigInt)
     });
     Ok(PublishedTable {
-        name: entry.name.name,
+        name: name.to_owned(),
         id: table.privilege_id,
         columns,
         copied_columns: catalog.trace_copied_columns(table),
         primary_key: table.build_schema_without_dropped_columns().primary_key,
         checks: list_current_checks(table)?,
-        filter: entry.filter,
+        filter: filter.and_then(|filter| filter.description.clone()),
         store_column,
     })
-}
-
-fn calls_function(expression: &Expr, names: &[&str]) -> bool {
-    match expression {
-        Expr::Function(call) => names.contains(&syntax::get_function_name(call).as_str()),
-        Expr::Identifier(word) if rumordb_sql::is_keyword_function(word) => {
-            names.contains(&syntax::normalize_identifier(word).as_str())
-        }
-        _ => false,
-    }
-}
-
-fn is_store_call(expression: &Expr) -> bool {
-    matches!(expression, Expr::Function(call)
-        if syntax::get_function_name(call) == "current_store"
-            && matches!(&call.args, ast::FunctionArguments::List(list) if list.args.is_empty()))
-}
-
-/// Returns the name of the column if `condition` is `column = current_store()`.
-fn match_store_column(condition: &Expr) -> Option<String> {
-    let Expr::BinaryOp { left, op: BinaryOperator::Eq, right } =
-        syntax::strip_parentheses(condition)
-    else {
-        return None;
-    };
-    let (_, column) =
-        [(left, right), (right, left)].into_iter().find(|(call, _)| is_store_call(call))?;
-    syntax::match_column_reference(column).map(|(_, name)| name)
 }

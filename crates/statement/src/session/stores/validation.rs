@@ -19,8 +19,8 @@ use rumordb_types::{Operation, SqlError, SqlResult, SqlState, Stamp, StoreBoot, 
 
 use super::commit_groups::Entry;
 use super::edits::{TargetConverter, build_operations};
-use super::publication::{Filter, Publication, join_conditions, list_published_columns};
-use crate::parser;
+use super::filter::join_conditions;
+use super::publication::{Publication, build_invalid_filter_error, list_published_columns};
 use crate::parser::syntax::quote_relation_name;
 use crate::plan::ColumnMapping;
 use crate::plan::check::plan_conditions;
@@ -336,39 +336,34 @@ impl Validator {
     ) -> SqlResult<()> {
         let (published, table) =
             (&self.publication.tables[index], &self.publication.sources[index]);
-        let (text, store_value) = (published.filter.clone(), self.store_id.to_string());
-        let parse_filter = move || Filter::parse(text.as_deref(), &store_value);
-        let mut filter = session.node.run_planning(parse_filter).await?;
+        let filter = self.publication.get_filter(index)?.clone();
         if let Some(column) = published.store_column {
             let array = batch.column(list_published_columns(table)[column]).clone();
             if read_rows(&[array])?.iter().any(|row| row[0] != Value::Integer(self.store_id.into()))
             {
                 return Err(published.build_filter_error(self.store_id));
             }
-            filter.store_condition = None;
         }
-        let conditions = filter.store_condition.iter().chain(&filter.row_conditions).collect_vec();
-        if conditions.is_empty() {
+        let store_condition =
+            filter.store_condition.clone().filter(|_| published.store_column.is_none());
+        if store_condition.is_none() && filter.row_conditions.is_empty() {
             return Ok(());
         }
         let columns = describe_columns(&table.schema, &list_visible_columns(&table.schema));
-        let sql = format!(
-            "SELECT 1 FROM {} WHERE ({}) IS NOT TRUE LIMIT 1",
-            format_input_reference(0, &columns, &[], &published.name),
-            join_conditions(conditions),
-        );
-        let query =
-            session.node.run_planning(move || parser::parse_statement_of_query(&sql)).await?;
+        let input = format_input_reference(0, &columns, &[], &published.name);
+        let store_value = self.store_id.to_string();
+        let build_query = move || {
+            let conditions = store_condition.iter().chain(&filter.row_conditions);
+            let condition = join_conditions(conditions, &store_value)?;
+            let sql = format!("SELECT 1 FROM {input} WHERE ({condition}) IS NOT TRUE LIMIT 1");
+            filter.build_query_in_zone(&sql)
+        };
+        let query = session.node.run_planning(build_query).await?;
         match session.collect_query(&query, &Arc::default(), vec![batch.clone()]).await {
             Ok(batches) if batches.iter().all(|batch| batch.num_rows() == 0) => Ok(()),
             Ok(_) => Err(published.build_filter_error(self.store_id)),
-            // DDL has broken the filter. The store keeps its transactions until that is repaired.
             Err(error) if error.state.0.starts_with(b"42") => {
-                let message = format!(
-                    "the publication has an invalid filter of table {}: {error}",
-                    table.name
-                );
-                Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+                Err(build_invalid_filter_error(table, &error))
             }
             Err(error) => Err(error),
         }
