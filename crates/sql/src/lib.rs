@@ -36,8 +36,8 @@ pub use binder::naming::{
     derive_column_name, is_default_collation, is_keyword_function, normalize_identifier,
 };
 pub use binder::set_function::is_set_function_name;
-pub use binder::set_query_zone;
 pub use binder::sql_function::{FunctionBody, FunctionParameter, SqlFunction};
+pub use binder::{set_query_time, set_query_zone};
 pub use cancellation::{check_cancellation, check_planning_limits, run_cancellable};
 pub use cast::{assign_array, assign_array_in_zone, cast_array, check_assignment, match_utc_cast};
 pub use dependencies::remove_unused_columns;

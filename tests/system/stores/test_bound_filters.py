@@ -180,3 +180,21 @@ def test_publication_and_store_of_the_previous_release_keep_working(start_cluste
     assert fetch_rows(office, REJECTIONS) == [("42501",)]
     logs = b"".join(path.read_bytes() for path in cluster.directory.rglob("*.log"))
     assert b"the filter of table sales cannot be enforced" in logs
+
+
+def test_unchanged_rows_enter_and_leave_the_copy_with_the_time(start_cluster, start_store):
+    cluster = start_sales_cluster(
+        start_cluster,
+        "CREATE TABLE offers (store_id int, other_id int, starts_at timestamptz)",
+        """CREATE PUBLICATION shop FOR TABLE sales WHERE (store_id = current_store() AND is_recent(sold_at)),
+            offers WHERE (store_id = current_store() AND starts_at <= now() OR other_id = current_store())""",
+    )
+    tills = [start_store(cluster, store_id=store_id).connect() for store_id in (17, 18)]
+    cluster.run_statements(
+        """INSERT INTO sales SELECT id, id + 14, 'tea', now() - interval '7 days' + interval '20 seconds'
+            FROM generate_series(3, 4) AS id;
+        INSERT INTO offers SELECT id, NULL, now() + interval '20 seconds' FROM generate_series(17, 18) AS id"""
+    )
+    query = "SELECT sale_id, offers.store_id FROM local.sales LEFT JOIN local.offers ON true"
+    for till, expected_row in zip(tills, [(1, 17), (2, 18)], strict=True):
+        wait_for_rows(till, query, [expected_row], timeout_seconds=180)

@@ -36,8 +36,11 @@ impl Binder<'_> {
         if let Some(value) =
             texts.and_then(|texts| self.resolver.evaluate_session_function(name, &texts))
         {
-            return self
-                .bind_expression(&value.map_err(wrap_error)?.into_literal(), &Scope::default());
+            let mut value = value.map_err(wrap_error)?;
+            if matches!(name, "now" | "statement_timestamp") {
+                value.text = self.fixed_time.borrow().clone().or(value.text);
+            }
+            return self.bind_expression(&value.into_literal(), &Scope::default());
         }
         let is_numeric = |value: &Typed| value.sql_type.to_arrow().is_decimal();
         if let Some(call) = self.call_temporal_function(name, &arguments)? {

@@ -74,7 +74,7 @@ use self::catalog::get_result_oid;
 pub(crate) use self::decorrelation::{find_subquery, is_uncorrelated, needs_join};
 pub(crate) use self::domain::{list_identifying_columns, list_outer_columns};
 pub(crate) use self::grouping::list_grouped_columns;
-pub use self::query::set_query_zone;
+pub use self::query::{set_query_time, set_query_zone};
 pub(crate) use self::row_identity::is_identity_window;
 use self::scope::{Relation, Scope, ScopeColumn};
 use self::typed::{SqlType, Typed};
@@ -93,6 +93,8 @@ pub(crate) struct Binder<'a> {
     resolver: &'a dyn TableResolver,
     /// That of the session, or of the enclosing materialized view.
     time_zone: Cell<TimeZone>,
+    /// The text of the time at which the enclosing subquery is computed, in place of the session's.
+    fixed_time: RefCell<Option<String>>,
     /// Present while parameter types are being inferred.
     parameter_types: Option<RefCell<Vec<Option<u32>>>>,
     used_qualifiers: RefCell<HashSet<String>>,
@@ -121,6 +123,7 @@ impl<'a> Binder<'a> {
             state,
             resolver,
             time_zone: resolver.get_time_zone().into(),
+            fixed_time: RefCell::default(),
             parameter_types: parameter_types.map(RefCell::new),
             used_qualifiers: RefCell::default(),
             primary_keys: RefCell::default(),

@@ -18,11 +18,23 @@ use super::typed::{INTEGER, Typed};
 use super::{Binder, build_error, build_unsupported_error, fail};
 use crate::{TimeZone, wrap_error};
 
+const ZONE_SETTING: &str = "time_zone";
+const TIME_SETTING: &str = "time";
+
 /// Makes the binder compute the subquery `query` in the time zone `zone_name`. No statement can
 /// have the clause that holds it.
 pub fn set_query_zone(query: &mut ast::Query, zone_name: &str) {
-    let value = ast::Expr::Identifier(zone_name.into());
-    query.settings = Some(vec![ast::Setting { key: "time_zone".into(), value }]);
+    set_query_setting(query, ZONE_SETTING, zone_name);
+}
+
+/// Makes the binder compute the subquery `query` as at the TIMESTAMPTZ `time_text`, in the same way.
+pub fn set_query_time(query: &mut ast::Query, time_text: &str) {
+    set_query_setting(query, TIME_SETTING, time_text);
+}
+
+fn set_query_setting(query: &mut ast::Query, key: &str, text: &str) {
+    let value = ast::Expr::Identifier(text.into());
+    query.settings = Some(vec![ast::Setting { key: key.into(), value }]);
 }
 
 impl Binder<'_> {
@@ -32,14 +44,18 @@ impl Binder<'_> {
 
     /// Binds a query in `FROM` or `WITH`, whose plan can have more columns than its result.
     pub(super) fn bind_table_query(&self, query: &ast::Query, parent: &Scope) -> Result<Relation> {
-        let outer_zone = self.time_zone.get();
-        if let Some([ast::Setting { value: ast::Expr::Identifier(zone), .. }]) =
+        let (outer_zone, outer_time) = (self.time_zone.get(), self.fixed_time.borrow().clone());
+        if let Some([ast::Setting { key, value: ast::Expr::Identifier(text) }]) =
             query.settings.as_deref()
         {
-            self.time_zone.set(TimeZone::parse_name(&zone.value).map_err(wrap_error)?);
+            match key.value.as_str() {
+                TIME_SETTING => *self.fixed_time.borrow_mut() = Some(text.value.clone()),
+                _ => self.time_zone.set(TimeZone::parse_name(&text.value).map_err(wrap_error)?),
+            }
         }
         let relation = self.bind_query_with_scales(query, parent, self.returns_scales);
         self.time_zone.set(outer_zone);
+        self.fixed_time.replace(outer_time);
         relation
     }
 

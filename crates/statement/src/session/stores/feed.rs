@@ -17,8 +17,8 @@ use std::time::Duration;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int32Type;
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_catalog::CatalogTable;
@@ -26,15 +26,15 @@ use rumordb_sql::TimeZone;
 use rumordb_store::message::{
     BootId, ChangeRequest, FeedPosition, MAX_CHANGE_BYTES, Response, RowChange, hash_tables,
 };
+use rumordb_types::encoding::hash_to_integer;
 use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::filter::join_conditions;
+use super::feed_queries::{FeedQueries, needs_store_join};
 use super::publication::{Publication, list_published_columns};
 use super::reload::Reload;
 use super::{build_text_argument, is_replicated_cut, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
-use crate::parser::syntax::{quote_name, quote_relation_name};
 use crate::session::changes::format_cut;
 use crate::session::{BatchStream, Session};
 use crate::values::{convert_computed_columns, read_rows};
@@ -45,7 +45,10 @@ const ROUND_DELAY: Duration = Duration::from_millis(1500);
 const CONCURRENT_READ_COUNT: usize = 2;
 /// The boots of one request. Only a store that starts this often while it is offline has more.
 const MAX_BOOT_COUNT: usize = 1000;
-const STORE_VALUE: &str = "\"rumordb stores\".\"rumordb store id\"";
+/// The time between two searches for the unchanged rows that a condition on the time has added or removed.
+const AGING_INTERVAL_MICROSECONDS: u64 = 60_000_000;
+/// How far a search looks back from the cut of a store. That covers its last search, also at another gateway.
+const AGING_OVERLAP_MICROSECONDS: u64 = 2 * AGING_INTERVAL_MICROSECONDS + 15_000_000;
 
 /// The requests that wait for the next round of a node.
 pub struct FeedRounds {
@@ -229,6 +232,7 @@ async fn read_group_changes(
     mut cut: Cut,
 ) -> SqlResult<Vec<Option<Response>>> {
     cut.join(&group.since);
+    let earlier_time = find_aging_start(&node, &group.since, &cut);
     let store_ids = group.members.iter().map(|member| member.store_id).sorted().dedup().collect();
     let mut reader = FeedReader::open(node, group.publication.clone(), store_ids, cut)?;
     let (mut tables, mut sizes) = (Vec::new(), HashMap::<Option<i32>, usize>::new());
@@ -239,6 +243,9 @@ async fn read_group_changes(
     for index in 0..group.publication.tables.len() {
         let (mut batches, mut changes) =
             (reader.stream_changes(index, since).await?, RoutedChanges::new());
+        if let Some(time) = earlier_time {
+            batches = batches.chain(reader.stream_aged_rows(index, time).await?).boxed();
+        }
         while let Some(batch) = batches.try_next().await? {
             for (key, bytes) in reader.encode_changes(index, batch).await? {
                 let size = sizes.entry(key).or_default();
@@ -266,6 +273,17 @@ async fn read_group_changes(
         (!is_too_large(&sizes, store_id)).then_some(response)
     };
     Ok(group.members.iter().map(build_response).collect())
+}
+
+/// Returns the time from which a copy at `since` needs the aged rows, if a search is due before `cut`. Each
+/// gateway starts its searches at another second.
+fn find_aging_start(node: &Node, since: &Cut, cut: &Cut) -> Option<i64> {
+    let offset = hash_to_integer(&node.replication.get_network().get_node_id());
+    let count_intervals = |cut: &Cut| {
+        (cut.timestamp.0 + offset % AGING_INTERVAL_MICROSECONDS) / AGING_INTERVAL_MICROSECONDS
+    };
+    (count_intervals(since) < count_intervals(cut))
+        .then(|| since.timestamp.0.saturating_sub(AGING_OVERLAP_MICROSECONDS) as i64)
 }
 
 impl FeedReader {
@@ -311,7 +329,8 @@ impl FeedReader {
     /// Returns the store or NULL, the sign and the published columns of the changes of the table with `index`.
     pub async fn stream_changes(&mut self, index: usize, since: &str) -> SqlResult<BatchStream> {
         let (publication, store_ids) = (self.publication.clone(), self.store_ids.clone());
-        let format_query = move || format_change_query(&publication, index, &store_ids);
+        let format_query =
+            move || FeedQueries::new(&publication, index, &store_ids)?.format_change_query();
         let query = self.session.node.run_planning(format_query).await?;
         let batches = self.session.stream_rows(&query, &[build_text_argument(since)]).await?;
         // The query names the table, its columns and its functions, and the cut can have later DDL on them.
@@ -331,6 +350,25 @@ impl FeedReader {
         Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message))
     }
 
+    /// Returns the same columns of the rows that the filter has started or stopped to select since
+    /// `earlier_time`. It uses the definitions that [`Self::stream_changes`] has just checked.
+    async fn stream_aged_rows(
+        &mut self,
+        index: usize,
+        earlier_time: i64,
+    ) -> SqlResult<BatchStream> {
+        let (publication, store_ids) = (self.publication.clone(), self.store_ids.clone());
+        let build_queries = move || {
+            FeedQueries::new(&publication, index, &store_ids)?.build_aging_queries(earlier_time)
+        };
+        let mut streams = Vec::new();
+        for query in self.session.node.run_planning(build_queries).await? {
+            let rows = self.session.run_query(&query, &Arc::default(), Vec::new()).await?;
+            streams.push(self.session.node.run_stream(rows.source.into_stream()));
+        }
+        Ok(stream::iter(streams).flatten().boxed())
+    }
+
     pub async fn encode_changes(
         &mut self,
         index: usize,
@@ -347,53 +385,6 @@ impl FeedReader {
         };
         self.session.node.run_conversion(byte_count, encode).await
     }
-}
-
-/// Returns the query of [`FeedReader::stream_changes`], whose parameter is the earlier cut.
-fn format_change_query(
-    publication: &Publication,
-    index: usize,
-    store_ids: &[i32],
-) -> SqlResult<String> {
-    let (table, alias) = (&publication.tables[index], quote_name(&publication.tables[index].name));
-    let format_column =
-        |index: usize| format!("{alias}.{}", quote_name(&table.columns[index].1.name));
-    let (filter, mut join) = (publication.get_filter(index)?, String::new());
-    // This condition reaches the scan, so the rows of other gateways' stores stay at their replicas.
-    let scan_condition =
-        |column| format!("{} IN ({})", format_column(column), store_ids.iter().join(", "));
-    let store_value = match (store_ids, table.store_column) {
-        _ if !filter.depends_on_store => "NULL".to_owned(),
-        ([store_id], _) => store_id.to_string(),
-        (_, Some(column)) => format!(
-            "CAST(CASE WHEN {} THEN {} END AS integer)",
-            scan_condition(column),
-            format_column(column)
-        ),
-        _ => {
-            let rows = store_ids.iter().map(|id| format!("({id})")).join(", ");
-            join = format!(", (VALUES {rows}) AS \"rumordb stores\" (\"rumordb store id\")");
-            STORE_VALUE.to_owned()
-        }
-    };
-    let store_condition = table.store_column.map(scan_condition).or(filter.store_condition.clone());
-    let name = quote_relation_name(&publication.sources[index].sql_name);
-    // A removed row may have satisfied the conditions on the time when it was sent.
-    Ok(format!(
-        "SELECT CAST({store_value} AS integer), rumordb_sign, {} \
-         FROM rumordb.changes('{}', $1, true) AS {alias}{join} \
-         WHERE {} AND (rumordb_sign < 0 OR {})",
-        (0..table.columns.len()).map(format_column).join(", "),
-        name.replace('\'', "''"),
-        join_conditions(store_condition.iter().chain(&filter.row_conditions), &store_value)?,
-        join_conditions(&filter.time_conditions, &store_value)?,
-    ))
-}
-
-/// Returns whether the query of several stores joins the table with `index` with their ids.
-fn needs_store_join(publication: &Publication, index: usize) -> bool {
-    publication.tables[index].store_column.is_none()
-        && publication.get_filter(index).is_ok_and(|filter| filter.depends_on_store)
 }
 
 /// Encodes a `batch` of [`FeedReader::stream_changes`]. `primary_key` indexes the published columns.

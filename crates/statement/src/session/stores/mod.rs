@@ -12,6 +12,7 @@ mod commit_groups;
 mod definitions;
 mod edits;
 mod feed;
+mod feed_queries;
 mod filter;
 mod forwarding;
 mod publication;
