@@ -487,7 +487,7 @@ def test_backup_has_a_version_that_the_first_release_refuses(start_cluster, tmp_
     """Release 0.1.0 reads version 1, and ignores owners, comments and the sources of views."""
     cluster = start_cluster(node_count=1)
     run_rumordb("backup", "--dsn", cluster.nodes[0]["dsn"], tmp_path / "backup")
-    assert '"version": 3' in (tmp_path / "backup" / "manifest.json").read_text()
+    assert '"version": 4' in (tmp_path / "backup" / "manifest.json").read_text()
 
 
 def test_backup_of_commit_629d09a_restores(start_cluster, tmp_path):
