@@ -64,8 +64,12 @@ impl Catalog {
             })
     }
 
-    /// Returns the last name of the column `id` in the table with `privilege_id`, which may be dropped.
+    /// Returns the last name of the column `id` in the table with `privilege_id`, or in the table that was
+    /// restored from that. The table may be dropped.
     pub fn find_last_column_name(&self, privilege_id: TableId, id: ColumnId) -> Option<String> {
+        let mut restored = self.former_identities.iter();
+        let restored = restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
+        let privilege_id = restored.map_or(privilege_id, |(restored_id, _)| *restored_id);
         let original_id = self.privilege_heirs.get(&privilege_id).unwrap_or(&privilege_id);
         let table = self.resolve_table(*original_id, self.creations.get(original_id)?)?;
         let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;

@@ -214,6 +214,8 @@ impl<'a> FilterBinder<'a> {
         let index = match catalog.trace_column(table, id) {
             _ if catalog.is_former_column_dropped(table, id) => None,
             Some(id) => table.schema.find_column_by_id(id),
+            // A copy of the table has lost track of the column, whose name may mean another by now.
+            None if catalog.trace_copied_columns(table).contains(&(id, None)) => None,
             None => find_column_of_successor(catalog, table, name, (table_id, id)),
         };
         index.map(|index| Some(get_name(index))).ok_or_else(|| {
