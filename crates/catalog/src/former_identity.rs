@@ -68,12 +68,31 @@ impl Catalog {
     /// restored from that. The table may be dropped.
     pub fn find_last_column_name(&self, privilege_id: TableId, id: ColumnId) -> Option<String> {
         let mut restored = self.former_identities.iter();
-        let restored = restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
+        let restored =
+            restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
         let privilege_id = restored.map_or(privilege_id, |(restored_id, _)| *restored_id);
         let original_id = self.privilege_heirs.get(&privilege_id).unwrap_or(&privilege_id);
         let table = self.resolve_table(*original_id, self.creations.get(original_id)?)?;
         let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;
         Some(table.schema.columns[index].name.clone())
+    }
+
+    /// Returns the index of the column of `table` that stands for the column `name` of a table whose name it has
+    /// taken. That is the column which had `name` then, or else the one that has it now.
+    pub fn match_column_name(&self, table: &CatalogTable, name: &str) -> Option<usize> {
+        let find_first_holder = || {
+            let id = table.privilege_id;
+            let (definition, _) = self.creations.get(&id)?.entry.get_definition()?;
+            let alterations = self.takeover_alterations.get(&id).cloned().unwrap_or_default();
+            let declared = definition.columns.iter().map(|column| (column.derive_id(id), column));
+            let added = alterations.added_columns.iter().map(|(id, column)| (*id, &**column));
+            let (id, _) = declared.chain(added).find(|(id, column)| {
+                alterations.find_new_name(Some(*id)).as_deref().unwrap_or(&column.name) == name
+                    && !alterations.dropped_columns.contains_key(id)
+            })?;
+            table.schema.find_column_by_id(self.trace_column(table, id)?)
+        };
+        find_first_holder().or_else(|| table.schema.find_column_by_name(name))
     }
 
     /// Returns the names that redirect to each table, by its privilege id.
@@ -145,6 +164,11 @@ impl Catalog {
                 let renames = self.alterations.get(&table).map(|all| &all.committed_renames);
                 let change_id = hash_to_integer(entry);
                 if renames.into_iter().flatten().all(|rename| rename.id != change_id) {
+                    if self.names.find_last_claim(&name).is_some_and(|claim| claim.object != table)
+                        && let Some(alterations) = self.alterations.get(&table)
+                    {
+                        self.takeover_alterations.insert(table, alterations.clone());
+                    }
                     self.redirect_names(has_name.then_some(former), name);
                 }
             }

@@ -112,6 +112,8 @@ pub struct Catalog {
     names: NameClaims<TableId>,
     /// The new full name for each one that a rename has vacated, and that no table has taken since.
     name_redirects: OrdMap<String, String>,
+    /// The alterations that each table had when a rename last gave it the former name of another.
+    takeover_alterations: OrdMap<TableId, Arc<TableAlterations>>,
     /// By the privilege id of a restored table.
     former_identities: OrdMap<TableId, Arc<FormerIdentity>>,
     alterations: OrdMap<TableId, Arc<TableAlterations>>,

@@ -198,3 +198,15 @@ def test_unchanged_rows_enter_and_leave_the_copy_with_the_time(start_cluster, st
     query = "SELECT sale_id, offers.store_id FROM local.sales LEFT JOIN local.offers ON true"
     for till, expected_row in zip(tills, [(1, 17), (2, 18)], strict=True):
         wait_for_rows(till, query, [expected_row], timeout_seconds=180)
+
+
+def test_sale_reaches_the_column_that_had_its_name_at_the_swap(start_cluster, start_store):
+    cluster = start_sales_cluster(start_cluster, format_publication("store_id = current_store()"))
+    store = start_store(cluster, "INSERT ON sales")
+    store.set_links()
+    store.connect().execute("INSERT INTO sales VALUES (3, 17)")
+    cluster.run_statements(ROTATE_SALES, RENAME_COLUMN, REUSE_COLUMN_NAME)
+    store.set_links(0)
+    store.wait_until_forwarded()
+    query = "SELECT shop_id, store_id FROM sales WHERE sale_id = 3"
+    assert fetch_rows(cluster.connect(), query) == [(17, 18)]

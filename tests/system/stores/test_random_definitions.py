@@ -159,7 +159,9 @@ class Chain:
             assert fetch_rows(office, query.format(self.get_table())) == sorted(self.rows)
             assert count_problems(office) == (0, 0)
         for store_id, store in self.stores.items():
-            rows = [row for row in self.rows if row[1] == store_id and row[2] != self.unlisted_digit]
+            rows = [
+                row for row in self.rows if row[1] == store_id and row[2] != self.unlisted_digit
+            ]
             with store.connect() as till:
                 wait_for_rows(till, query.format("local.sales"), sorted(rows))
 

@@ -12,8 +12,8 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, UnaryOperator,
 };
 use itertools::Itertools;
-use rumordb_catalog::{Catalog, CatalogTable, PUBLIC_SCHEMA};
-use rumordb_sql::set_query_zone;
+use rumordb_catalog::{CatalogTable, PUBLIC_SCHEMA};
+use rumordb_sql::{TimeZone, set_query_zone};
 use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ColumnId, SqlError, SqlResult, SqlState, TableId};
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,6 @@ use crate::values::find_visible_column;
 const CLOCK_FUNCTIONS: [&str; 2] = ["now", "statement_timestamp"];
 /// The functions with effects, besides the volatile ones.
 const FORBIDDEN_FUNCTIONS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
-const DEFAULT_TIME_ZONE: &str = "UTC";
 
 /// What the text of a filter has meant at its definition. That text has a schema before each SQL function.
 #[derive(Serialize, Deserialize)]
@@ -68,7 +67,7 @@ impl Filter {
     pub fn build_query_in_zone(&self, sql: &str) -> SqlResult<Arc<ast::Statement>> {
         let mut from = syntax::parse_from_clause(&format!("({sql}) AS filtered"))?;
         if let TableFactor::Derived { subquery, .. } = &mut from[0].relation {
-            set_query_zone(subquery, self.time_zone.as_deref().unwrap_or(DEFAULT_TIME_ZONE));
+            set_query_zone(subquery, self.time_zone.as_deref().unwrap_or("UTC"));
         }
         syntax::build_select(vec![SelectItem::Wildcard(Default::default())], from, None)
             .map(Arc::new)
@@ -188,7 +187,7 @@ impl<'a> FilterBinder<'a> {
             }
         }
         let zone = binding.map(|binding| binding.time_zone.clone());
-        filter.time_zone = zone.filter(|zone| zone != DEFAULT_TIME_ZONE);
+        filter.time_zone = zone.filter(|zone| *zone != TimeZone::UTC.to_string());
         let zone = filter.time_zone.iter().map(|zone| format!(" /* TimeZone {zone} */"));
         let functions = (filter.functions.iter())
             .map(|(name, function)| format!(" /* {name} {:x} */", hash_function(function)));
@@ -207,8 +206,8 @@ impl<'a> FilterBinder<'a> {
         let (catalog, table) = (&self.context.name_scope.catalog, self.table);
         let get_name = |index: usize| table.schema.columns[index].name.clone();
         let Some(binding) = binding else {
-            let [current, declared] = find_columns_by_name(table, name);
-            return Ok(current.or(declared).map(get_name));
+            let index = table.schema.find_column_by_name(name);
+            return Ok(index.or_else(|| catalog.match_column_name(table, name)).map(get_name));
         };
         let Some(&id) = binding.columns.get(name) else { return Ok(None) };
         let index = match catalog.trace_column(table, id) {
@@ -216,7 +215,10 @@ impl<'a> FilterBinder<'a> {
             Some(id) => table.schema.find_column_by_id(id),
             // A copy of the table has lost track of the column, whose name may mean another by now.
             None if catalog.trace_copied_columns(table).contains(&(id, None)) => None,
-            None => find_column_of_successor(catalog, table, name, (table_id, id)),
+            None => {
+                (catalog.find_last_column_name(table_id, id).as_deref().into_iter().chain([name]))
+                    .find_map(|name| catalog.match_column_name(table, name))
+            }
         };
         index.map(|index| Some(get_name(index))).ok_or_else(|| {
             let message = format!("column \"{name}\" is dropped, or has no certain match");
@@ -351,29 +353,6 @@ fn replace_store_calls(expression: &mut Expr, store_value: &str) -> SqlResult<()
         ControlFlow::<()>::Continue(())
     });
     Ok(())
-}
-
-/// Returns the indices of the column of `table` that is called `name`, and of the one that was declared so.
-fn find_columns_by_name(table: &CatalogTable, name: &str) -> [Option<usize>; 2] {
-    let declared = table.declared_names.iter().position(|declared| declared == name);
-    [
-        table.schema.find_column_by_name(name),
-        declared.filter(|&index| !table.is_column_dropped(index)),
-    ]
-}
-
-/// Returns the index in `table`, which has taken the name of the table with `table_id`, of that table's
-/// column `id`. The filter calls it `name`.
-fn find_column_of_successor(
-    catalog: &Catalog,
-    table: &CatalogTable,
-    name: &str,
-    (table_id, id): (TableId, ColumnId),
-) -> Option<usize> {
-    let last_name = catalog.find_last_column_name(table_id, id);
-    let candidates = last_name.as_deref().into_iter().chain([name]);
-    let mut matches = candidates.map(|name| find_columns_by_name(table, name));
-    matches.find(|indices| *indices != [None; 2])?.into_iter().flatten().all_equal_value().ok()
 }
 
 /// Returns the name in each identifier of `expression` that can be a column, by its address.

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable, Privilege, RelationName, SchemaPrivilege};
 use rumordb_replication::ReadPlan;
 use rumordb_store::message::PublishedTable;
-use rumordb_store::transaction::WriteKind;
+use rumordb_store::transaction::{TargetColumn, WriteKind, WriteTarget};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, TableId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +153,23 @@ impl Publication {
     /// Returns the index of the table that stores call `name`.
     pub fn find_table(&self, name: &str) -> Option<usize> {
         self.tables.iter().position(|table| table.name == name)
+    }
+
+    /// Returns the index, in the table with `index`, of the column that `column` of `target` now means.
+    pub fn find_column(
+        &self,
+        index: usize,
+        target: &WriteTarget,
+        column: &TargetColumn,
+    ) -> Option<usize> {
+        let (published, table) = (&self.tables[index], &self.sources[index]);
+        let has_column = |known: &TargetColumn| table.schema.find_column_by_id(known.id).is_some();
+        if published.is_copy_of(target) || target.columns.iter().any(has_column) {
+            return table
+                .schema
+                .find_column_by_id(published.columns[published.find_column(target, column)?].0);
+        }
+        self.catalog.match_column_name(table, &column.name)
     }
 
     /// Returns a privilege that `principal` lacks for a write of `kind` to the table with `index`.

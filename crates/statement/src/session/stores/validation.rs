@@ -245,10 +245,9 @@ impl Validator {
         }
         let (published, table) =
             (&self.publication.tables[table_index], &self.publication.sources[table_index]);
-        let indices = list_published_columns(table);
         let (mut columns, mut dropped_columns) = (Vec::new(), Vec::new());
         for (source, column) in target.columns.iter().enumerate() {
-            match published.find_column(target, column).map(|index| indices[index]) {
+            match self.publication.find_column(table_index, target, column) {
                 Some(index) if columns.iter().all(|&(_, known)| known != index) => {
                     columns.push((source, index))
                 }
