@@ -56,6 +56,31 @@ pub trait FileSystem: Debug + Send + Sync {
     }
 }
 
+/// Returns the bytes of `file` in `range`, with `fill_byte` in place of the blocks that the device cannot
+/// read. `report_error` gets the error and the offset of each of those.
+pub fn read_intact_blocks(
+    file: &dyn File,
+    range: Range<u64>,
+    fill_byte: u8,
+    report_error: impl Fn(io::Error, u64),
+) -> io::Result<Vec<u8>> {
+    const DISK_BLOCK_SIZE: usize = 4096;
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    if file.read_exact_at(&mut bytes, range.start).is_ok() {
+        return Ok(bytes);
+    }
+    for (block, offset) in bytes.chunks_mut(DISK_BLOCK_SIZE).zip(range.step_by(DISK_BLOCK_SIZE)) {
+        match file.read_exact_at(block, offset) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                report_error(error, offset);
+                block.fill(fill_byte);
+            }
+            result => result?,
+        }
+    }
+    Ok(bytes)
+}
+
 /// The space of a disk.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {

@@ -21,7 +21,7 @@ pub mod transaction;
 mod uplink;
 
 pub use connection::{GatewayConfig, GatewayConnection};
-pub use local_copy::LOCAL_SCHEMA;
+pub use local_copy::{CopySnapshot, LOCAL_SCHEMA};
 pub use outbox::Outbox;
 pub use store::{Store, StoreStatus};
 pub use uplink::FORWARD_INTERVAL;

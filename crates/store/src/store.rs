@@ -6,13 +6,13 @@ use std::time::Duration;
 use chrono::{DateTime, Utc};
 use rumordb_filesystem::FileSystem;
 use rumordb_replication::Replication;
-use rumordb_types::{Cut, SqlError, SqlResult, SqlState, TableId};
+use rumordb_types::{SqlError, SqlResult, SqlState, TableId};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
-use crate::local_copy::{LocalCopy, TableRegistry};
+use crate::local_copy::{CopySnapshot, LocalCopy, TableRegistry};
 use crate::message::{PublishedTable, Receipt, WritableTables};
-use crate::transaction::{ReadPosition, Transaction};
+use crate::transaction::Transaction;
 use crate::{Outbox, run_blocking};
 
 /// How long a commit without a privilege waits for receipts that may bring a new grant.
@@ -52,7 +52,7 @@ pub struct StoreStatus {
     pub gateway: Option<String>,
     /// When this process has last updated the local copy, by the clock of the store.
     pub copy_update_time: Option<DateTime<Utc>>,
-    /// Why forwarding, or else updating the local copy, currently fails.
+    /// A damaged pending entry, and why forwarding, or else updating the local copy, currently fails.
     pub error: Option<String>,
 }
 
@@ -104,7 +104,7 @@ impl Store {
     }
 
     /// Returns a cut of the local copy that holds all acknowledged transactions, and what that means to the cluster.
-    pub async fn choose_read_cut(&self) -> SqlResult<(Cut, ReadPosition)> {
+    pub async fn choose_read_cut(&self) -> SqlResult<CopySnapshot> {
         // A cancelled statement must not interrupt a change of the copy.
         let mut copy = self.local_copy.clone().lock_owned().await;
         let task = tokio::spawn(async move { copy.choose_read_cut().await });
@@ -114,11 +114,15 @@ impl Store {
     /// Returns the progress of the uplink.
     pub fn get_status(&self) -> StoreStatus {
         let link = self.link.borrow();
+        let damage = self.outbox.get_damaged_sequence().map(|sequence| {
+            format!("the local copy can lack transaction {sequence}, whose outbox entry is damaged")
+        });
+        let link_error = link.forward_error.clone().or_else(|| link.feed_error.clone());
         StoreStatus {
             pending_count: self.outbox.get_last_sequence().saturating_sub(link.replicated_sequence),
             gateway: link.gateway.clone(),
             copy_update_time: link.copy_update_time,
-            error: link.forward_error.clone().or_else(|| link.feed_error.clone()),
+            error: damage.into_iter().chain(link_error).reduce(|left, right| left + "; " + &right),
         }
     }
 
@@ -180,7 +184,8 @@ impl Store {
         self.link.send_modify(|link| {
             (link.copy_update_time, link.feed_error) = (Some(Utc::now()), None);
             // A reload can drop definitions, which the entries need until a gateway takes them.
-            if link.gateway.is_some() && cut.is_some() {
+            let is_forwarded = link.replicated_sequence >= self.outbox.get_last_sequence();
+            if (link.gateway.is_some() || is_forwarded) && cut.is_some() {
                 link.copy_cut = cut;
             }
         });

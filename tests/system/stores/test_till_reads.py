@@ -1,10 +1,10 @@
 """A till reads what its store has acknowledged, also offline and after damage."""
 
+import os
 import shutil
 from contextlib import suppress
 
 import psycopg
-import pytest
 from support.cluster import fetch_value
 from support.shops import start_shop
 from support.stores import list_sale_ids
@@ -21,7 +21,6 @@ def check_transaction_reads_acknowledged_sale(start_cluster, start_store, first_
     assert actual_counts == expected_counts
 
 
-@pytest.mark.xfail(strict=True, reason="a catalog query fixes a cut without the outbox")
 def test_transaction_after_catalog_query_reads_acknowledged_sales(start_cluster, start_store):
     check_transaction_reads_acknowledged_sale(
         start_cluster, start_store, "SELECT oid FROM pg_type WHERE typname = 'hstore'"
@@ -45,7 +44,6 @@ def check_store_without_copy_gives_no_empty_answer(start_cluster, start_store, i
         assert fetch_value(till, "SELECT count(*) FROM local.items") == 3
 
 
-@pytest.mark.xfail(strict=True, reason="the write creates an empty local copy")
 def test_store_without_copy_fails_query_after_do_nothing(start_cluster, start_store):
     check_store_without_copy_gives_no_empty_answer(
         start_cluster, start_store, "INSERT INTO sales VALUES (1, 17) ON CONFLICT DO NOTHING"
@@ -76,7 +74,6 @@ def check_offline_store_answers_after_edit(start_cluster, start_store, photo_len
     assert fetch_value(till, "SELECT sum(quantity) FROM local.stock") == expected_sum
 
 
-@pytest.mark.xfail(strict=True, reason="the local commit exceeds the size limit")
 def test_offline_store_answers_after_edit_of_wide_rows(start_cluster, start_store):
     check_offline_store_answers_after_edit(start_cluster, start_store, photo_length=100_000)
 
@@ -100,7 +97,6 @@ def check_acknowledged_date_is_stored(start_cluster, start_store, expression):
     assert (local_sale_ids, list_sale_ids(office)) == ([1], [1])
 
 
-@pytest.mark.xfail(strict=True, reason="the outbox cannot encode the value")
 def test_acknowledged_date_before_year_one_is_stored(start_cluster, start_store):
     check_acknowledged_date_is_stored(start_cluster, start_store, "date '0001-01-01' - 1")
 
@@ -128,7 +124,6 @@ def check_local_copy_omits_rejected_sale(start_cluster, start_store, is_damaged)
     assert list_sale_ids(till, "local.sales") == list_sale_ids(office)
 
 
-@pytest.mark.xfail(strict=True, reason="the local copy keeps the rejected entry")
 def test_local_copy_omits_damaged_sale(start_cluster, start_store):
     check_local_copy_omits_rejected_sale(start_cluster, start_store, is_damaged=True)
 
@@ -148,7 +143,6 @@ def check_offline_store_sells_after_damage(start_cluster, start_store, pattern):
     store.start().execute("INSERT INTO sales VALUES (1, 17)")
 
 
-@pytest.mark.xfail(strict=True, reason="a damaged state file prevents the start")
 def test_offline_store_sells_with_damaged_state_file(start_cluster, start_store):
     check_offline_store_sells_after_damage(start_cluster, start_store, "local_copy.state")
 
@@ -180,10 +174,47 @@ def check_store_reads_edit_after_restore(start_cluster, start_store, restored_pa
         assert fetch_value(till, query) == previous_quantity + 1000
 
 
-@pytest.mark.xfail(strict=True, reason="the local copy skips reused sequences")
 def test_store_reads_edit_after_restore_of_outbox(start_cluster, start_store):
     check_store_reads_edit_after_restore(start_cluster, start_store, "data/outbox")
 
 
 def test_store_reads_edit_after_restore_of_outbox_control(start_cluster, start_store):
     check_store_reads_edit_after_restore(start_cluster, start_store, "data")
+
+
+def test_read_and_write_after_catalog_query_lose_no_decrement(start_cluster, start_store):
+    _, store, office, till = start_shop(start_cluster, start_store)
+    store.set_links()
+    till.execute("UPDATE stock SET quantity = quantity - 30 WHERE item_id = 1")
+    with till.transaction():
+        till.execute("SELECT to_regclass('local.stock')")
+        quantity = fetch_value(till, "SELECT quantity FROM local.stock WHERE item_id = 1")
+        till.execute("UPDATE stock SET quantity = %s WHERE item_id = 1", [quantity - 1])
+    store.set_links(0)
+    store.wait_until_forwarded()
+    assert fetch_value(office, "SELECT quantity FROM stock WHERE item_id = 1") == 69
+
+
+def test_offline_store_answers_after_inserts_of_large_rows(start_cluster, start_store):
+    _, store, _, till = start_shop(start_cluster, start_store)
+    store.set_links()
+    insert = "INSERT INTO sales SELECT id, 17, 1, %s FROM generate_series(%s::int, %s::int) AS id"
+    for first_id in (0, 20):
+        till.execute(insert, [os.urandom(250_000).hex(), first_id, first_id + 19])
+    assert fetch_value(till, "SELECT count(*) FROM local.sales") == 40
+
+
+def test_store_reports_a_damaged_entry_that_its_copy_lacks(start_cluster, start_store):
+    _, store, office, till = start_shop(start_cluster, start_store)
+    store.set_links()
+    till.execute("INSERT INTO sales VALUES (1, 17, 1, 'marker1')")
+    store.kill()
+    for path in (store.data_directory / "outbox").iterdir():
+        path.write_bytes(path.read_bytes().replace(b"marker1", b"markerX"))
+    list_sale_ids(store.start(), "local.sales")
+    assert "transaction 1, whose outbox entry is damaged" in store.get_status()[3]
+    store.set_links(0)
+    store.wait_until_forwarded()
+    store.wait_for_copy_updates()
+    assert store.get_status()[3] is None
+    assert fetch_value(office, "SELECT error_code FROM system.store_rejections") == "XX001"

@@ -8,7 +8,6 @@ import subprocess
 import time
 from contextlib import contextmanager, suppress
 
-import pytest
 from support.cluster import fetch_value, get_binary_path, run_rumordb, wait_until
 from support.connections import connect_to_process
 
@@ -108,7 +107,6 @@ def check_store_restart(cluster, directory, is_unreadable):
         wait_for_later_sales(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="a read error is not treated as damage")
 def test_store_starts_with_an_unreadable_outbox_file(start_cluster, tmp_path):
     check_store_restart(start_cluster(1), tmp_path, is_unreadable=True)
 

@@ -36,7 +36,6 @@ use crate::batch::Batch;
 use crate::protocol::Checkpoint;
 
 const MAX_SPARE_FILE_COUNT: usize = 3;
-const DISK_BLOCK_SIZE: usize = 4096;
 
 /// One call removes this fraction of the dropped files, as a divisor. A heal drops hundreds at once,
 /// and commits share the disk.
@@ -414,20 +413,9 @@ impl CommitLog {
 /// Returns the bytes of `file` in `range`, with zeros in place of the blocks that the device cannot
 /// read. Their frames then count as damaged, and the mirrors supply those commits.
 fn read_intact_blocks(file: &dyn File, range: Range<u64>) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; (range.end - range.start) as usize];
-    if file.read_exact_at(&mut bytes, range.start).is_ok() {
-        return Ok(bytes);
-    }
-    for (block, offset) in bytes.chunks_mut(DISK_BLOCK_SIZE).zip(range.step_by(DISK_BLOCK_SIZE)) {
-        match file.read_exact_at(block, offset) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::error!(%error, offset, "skipping an unreadable block of the commit log");
-                block.fill(0);
-            }
-            result => result?,
-        }
-    }
-    Ok(bytes)
+    rumordb_filesystem::read_intact_blocks(file, range, 0, |error, offset| {
+        tracing::error!(%error, offset, "skipping an unreadable block of the commit log");
+    })
 }
 
 fn write_zeros(file: &dyn File, range: Range<u64>) -> io::Result<()> {

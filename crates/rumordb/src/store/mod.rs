@@ -4,6 +4,8 @@
 //! | --- | --- |
 //! | `outbox/` | the transactions that the cluster may lack |
 //! | `local_copy.state` | the published tables, and the cut of the local copy |
+//! | `local_copy.definitions` | a second copy of the published tables |
+//! | `local_copy.applied` | the last entry of the outbox in the local copy |
 //! | `local_copy/` | a one-node cluster with the rows, which can be loaded again |
 
 pub mod config;

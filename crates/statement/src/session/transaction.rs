@@ -233,7 +233,7 @@ impl Session {
         if matches!(&body, MutationBody::Operations(operations) if operations.is_empty()) {
             return Ok(());
         }
-        self.check_till_writes(&body)?;
+        self.check_till_writes(table, &body)?;
         if self.node.store.is_some() || !self.has_privilege(table, Privilege::Update) {
             body.forbid_replacement();
         }
@@ -279,7 +279,7 @@ impl Session {
             mut staged_generations,
             block,
             audit_records,
-            store: StoreScope { read_position, forwarded_read_cut },
+            store: store_scope,
             ..
         } = std::mem::take(&mut self.scope);
         let holdable_cursors = self.cursors.end_transaction();
@@ -310,7 +310,7 @@ impl Session {
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         if let Some(store) = self.node.store.clone().filter(|_| !mutations.is_empty()) {
-            Box::pin(self.commit_at_store(store, std::mem::take(mutations), read_position)).await?;
+            Box::pin(self.commit_at_store(store, std::mem::take(mutations), store_scope)).await?;
         } else if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             let is_audited = !audit_records.is_empty();
@@ -322,7 +322,7 @@ impl Session {
             let mut request = commit
                 .build_request(&reader, &mut self.read_set, self.client, &mut self.token)
                 .await;
-            if let Some((read_cut, receipts)) = forwarded_read_cut {
+            if let Some((read_cut, receipts)) = store_scope.forwarded_read_cut {
                 request.read_cut = Some(read_cut);
                 request.metadata.insert_field(&receipts);
             }

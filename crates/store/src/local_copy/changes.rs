@@ -6,17 +6,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use rumordb_catalog::CatalogTable;
+use rumordb_transaction::measure_operations;
 use rumordb_types::{Mutation, MutationBody, Operation, SqlResult, TableSchema};
 
-use super::keys::{KeyState, Row, TableKeys, extract_key};
+use super::keys::{CHUNK_BYTES, KeyChunker, KeyState, Row, TableKeys, extract_key};
 use super::operations::{PendingOperation, iter_operations};
 use super::{CopyState, LocalCopy, PendingOverwrites};
 use crate::message::{FeedPosition, RowChange};
 use crate::run_blocking;
 use crate::transaction::Transaction;
 
-/// The pending operations on one table that one commit applies.
-const OPERATIONS_PER_COMMIT: usize = 2048;
 /// A change that covers more pending keys causes a reload, which needs less memory.
 const MAX_COVERED_KEY_COUNT: usize = 16_384;
 
@@ -113,15 +112,20 @@ impl LocalCopy {
         let (mut sequence, end_sequence) = (start_sequence, self.outbox.get_last_sequence());
         let local_tables = self.list_local_tables(state)?;
         let mut operations = local_tables.iter().map(|_| Vec::new()).collect_vec();
+        let mut byte_count = 0;
+        let boot_id = self.outbox.find_boot_id(end_sequence).unwrap_or_default();
+        self.applied_entry_file.write_entry((boot_id, end_sequence));
         while sequence < end_sequence {
             let transactions;
             (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
             for operation in iter_operations(&state.tables, &local_tables, &transactions) {
                 let index = operation.table_index;
                 overwrites.add_operation(&local_tables[index].schema, &operation);
+                byte_count += measure_operations(std::slice::from_ref(&operation.operation));
                 operations[index].push(operation);
-                if operations[index].len() == OPERATIONS_PER_COMMIT {
+                if byte_count >= CHUNK_BYTES / 2 {
                     self.commit_operations(state, &local_tables, &mut operations).await?;
+                    byte_count = 0;
                 }
             }
         }
@@ -148,19 +152,38 @@ impl LocalCopy {
         Ok(overwrites)
     }
 
-    /// Applies and removes the operations of each of the `local_tables` of `state`.
+    /// Applies and removes the operations of each of the `local_tables` of `state`. The rows of their keys
+    /// can have any size, so this can take several commits. Each key is in one of them.
     async fn commit_operations(
         &mut self,
         state: &CopyState,
         local_tables: &[Arc<CatalogTable>],
         operations_by_table: &mut [Vec<PendingOperation>],
     ) -> SqlResult<()> {
-        let mut mutations = Vec::new();
+        let (mut mutations, mut byte_count, covered_sequence) =
+            (Vec::new(), 0, state.covered_sequence);
         for (table, operations) in local_tables.iter().zip(operations_by_table) {
-            let keys = operations.iter().map(|pending| &pending.key).unique().cloned().collect();
-            let mut keys = self.load_keys(table, keys, state.covered_sequence).await?;
-            operations.drain(..).for_each(|pending| apply_if_loaded(table, &mut keys, &pending));
-            mutations.extend(self.build_key_mutations(keys, state.covered_sequence, false).await?);
+            let groups = operations.drain(..).into_group_map_by(|pending| pending.key.clone());
+            let (mut groups, mut chunker) = (groups.into_iter(), KeyChunker::default());
+            while groups.len() > 0 {
+                let (keys, operations): (_, Vec<_>) =
+                    chunker.take_chunk(&mut groups).into_iter().unzip();
+                let mut keys = self.load_keys(table, keys, covered_sequence).await?;
+                for pending in operations.into_iter().flatten() {
+                    apply_if_loaded(table, &mut keys, &pending);
+                }
+                chunker.record_keys(&keys);
+                for part in keys.split_by_size() {
+                    let size = part.measure_rows();
+                    if byte_count + size > CHUNK_BYTES {
+                        self.commit_mutations(std::mem::take(&mut mutations)).await?;
+                        byte_count = 0;
+                    }
+                    byte_count += size;
+                    mutations
+                        .extend(self.build_key_mutations(part, covered_sequence, false).await?);
+                }
+            }
         }
         self.commit_mutations(mutations).await.map(drop)
     }
@@ -194,7 +217,7 @@ impl LocalCopy {
     }
 
     /// Returns, for each of `local_tables`, the keys of the entries from the covered sequence to
-    /// `end_sequence`, unless they are too many.
+    /// `end_sequence`, unless they are too many or an entry is damaged. The tables can have its writes.
     async fn list_covered_keys(
         &self,
         local_tables: &[Arc<CatalogTable>],
@@ -204,8 +227,12 @@ impl LocalCopy {
         let mut changes = tables.iter().map(|_| TableChanges::default()).collect_vec();
         let (mut sequence, mut key_count) = (*covered_sequence, 0);
         while sequence < end_sequence {
-            let transactions;
-            (transactions, sequence) = self.read_transactions(sequence, end_sequence).await?;
+            let (transactions, read_sequence) =
+                self.read_transactions(sequence, end_sequence).await?;
+            if (transactions.len() as u64) < read_sequence - sequence {
+                return Ok(None);
+            }
+            sequence = read_sequence;
             for pending in iter_operations(tables, local_tables, &transactions) {
                 let TableChanges { keys, covers_edit } = &mut changes[pending.table_index];
                 *covers_edit |= !matches!(pending.operation, Operation::InsertNew { .. });
@@ -234,7 +261,10 @@ impl LocalCopy {
             let batch = outbox.read_batch(start_sequence, (0, 0))?;
             let entries = batch.entries.iter().filter(|(sequence, _)| *sequence <= end_sequence);
             let transactions = entries.filter_map(|(sequence, entry)| {
-                Some((*sequence, Transaction::decode_entry(entry).ok()?))
+                let transaction = Transaction::decode_entry(entry);
+                let transaction =
+                    transaction.inspect_err(|error| outbox.record_damage(*sequence, error));
+                Some((*sequence, transaction.ok()?))
             });
             let read_sequence = if batch.is_last { end_sequence } else { batch.end_sequence };
             Ok((transactions.collect(), read_sequence.min(end_sequence)))

@@ -10,10 +10,13 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable, RelationName};
 use rumordb_sql::format_value;
+use rumordb_storage::Storage;
 use rumordb_transaction::apply_operation;
 use rumordb_types::encoding::decode_value;
+use rumordb_types::provenance::measure_values;
 use rumordb_types::{
     Assignment, AssignmentAction, Mutation, Operation, SqlResult, TableId, TableSchema, Value,
+    VersionVector,
 };
 use serde::de::DeserializeOwned;
 
@@ -30,6 +33,14 @@ const EDIT_SCHEMA: &str = "rumordb_edits";
 /// The key in an edit table of the last covered sequence with an edit. The state file gets that only after
 /// the rows have changed, so after a crash it alone would let a covered increment apply again.
 const COVERED_SEQUENCE_KEY: Value = Value::Bytes(Vec::new());
+
+/// The rows of one read, and the writes of one commit, take about this much memory.
+pub(super) const CHUNK_BYTES: usize = 2 << 20;
+
+/// Chooses the number of keys of each read by the size of the previous one's rows.
+pub(super) struct KeyChunker {
+    key_count: usize,
+}
 
 /// Some keys of one local table.
 pub(super) struct TableKeys {
@@ -50,7 +61,61 @@ pub(super) struct KeyState {
     has_pending_edit: bool,
 }
 
+impl Default for KeyChunker {
+    fn default() -> Self {
+        Self { key_count: 8 }
+    }
+}
+
+impl KeyChunker {
+    /// Removes and returns the `items` of the next read.
+    pub fn take_chunk<T>(&self, items: impl Iterator<Item = T>) -> Vec<T> {
+        items.take(self.key_count).collect()
+    }
+
+    /// Records the result of a read.
+    pub fn record_keys(&mut self, keys: &TableKeys) {
+        let key_count = CHUNK_BYTES * keys.states.len() / keys.measure_rows().max(1);
+        self.key_count = key_count.clamp(1, 4 * self.key_count);
+    }
+}
+
+impl TableKeys {
+    /// Divides the keys into parts whose rows take about [`CHUNK_BYTES`].
+    pub fn split_by_size(self) -> Vec<Self> {
+        let (mut parts, mut byte_count) = (Vec::<Self>::new(), 0);
+        for (key, state) in self.states {
+            let size = state.measure_rows();
+            match parts.last_mut().filter(|_| byte_count + size <= CHUNK_BYTES) {
+                Some(part) => _ = part.states.insert(key, state),
+                None => {
+                    parts.push(Self { table: self.table.clone(), states: [(key, state)].into() });
+                    byte_count = 0;
+                }
+            }
+            byte_count += size;
+        }
+        parts
+    }
+
+    /// Returns the memory of the rows, which is about the largest size of their writes.
+    pub fn measure_rows(&self) -> usize {
+        self.states.values().map(KeyState::measure_rows).sum()
+    }
+}
+
 impl KeyState {
+    /// Returns the memory of the row at the cut.
+    pub fn measure_confirmed_row(&self) -> usize {
+        self.confirmed_row.as_deref().map_or(0, measure_values)
+    }
+
+    fn measure_rows(&self) -> usize {
+        size_of::<Self>()
+            + self.measure_confirmed_row()
+            + self.row.as_deref().map_or(0, measure_values)
+    }
+
     /// Applies `operation` unless the row has it. One that fails changes nothing, as in the cluster.
     pub fn apply_operation(
         &mut self,
@@ -62,8 +127,11 @@ impl KeyState {
         if position <= self.position || !is_edit && self.row.is_some() {
             return;
         }
-        if let Ok(row) = apply_operation(schema, self.row.clone(), operation, format_value) {
-            self.row = row;
+        match apply_operation(schema, self.row.clone(), operation, format_value) {
+            Ok(row) => self.row = row,
+            Err(error) => {
+                tracing::warn!(sequence = position.0, %error, "a pending edit fails in the local copy")
+            }
         }
         self.position = position;
         self.has_pending_edit |= is_edit;
@@ -118,38 +186,15 @@ impl LocalCopy {
         keys: Vec<Row>,
         covered_sequence: u64,
     ) -> SqlResult<TableKeys> {
-        let (mut edits, mut covered_edit_sequence) = (vec![None; keys.len()], 0);
-        let catalog = self.replication.get_storage().get_catalog();
-        if let Some(edit_table) =
-            find_edit_table(&catalog, table.schema.id).filter(|_| !keys.is_empty())
-        {
-            let edit_keys = keys.iter().map(encode_bytes).chain([COVERED_SEQUENCE_KEY]);
-            edits = self.read_rows(&edit_table, edit_keys.map(|key| vec![key]).collect()).await?;
-            covered_edit_sequence =
-                edits.pop().flatten().map_or(Ok(0), |row| decode_state(&row))?;
+        if keys.is_empty() {
+            return Ok(TableKeys { table: table.clone(), states: HashMap::new() });
         }
-        let rows = self.read_rows(table, keys.clone()).await?;
-        let mut states = HashMap::with_capacity(keys.len());
-        for ((key, stored_row), stored_edit) in keys.into_iter().zip(rows).zip(edits) {
-            let row = stored_row.as_ref().map(|stored| stored[..stored.len() - 1].to_vec());
-            let sequence = stored_row.as_ref().map_or(0, get_pending_sequence);
-            let (confirmed_row, position): (_, Position) = match &stored_edit {
-                Some(edit) => decode_state(edit)?,
-                None => (row.clone().filter(|_| sequence <= covered_sequence), (sequence, 0)),
-            };
-            let position = position.max((covered_edit_sequence, usize::MAX));
-            let has_pending_edit = stored_edit.is_some();
-            let state = KeyState {
-                stored_row,
-                stored_edit,
-                confirmed_row,
-                row,
-                position,
-                has_pending_edit,
-            };
-            states.insert(key, state);
-        }
-        Ok(TableKeys { table: table.clone(), states })
+        let (storage, table) = (self.replication.get_storage().clone(), table.clone());
+        run_blocking(move || {
+            let source = (&*storage, &*storage.get_catalog(), &get_newest_vector(&storage));
+            read_key_states(source, &table, keys, covered_sequence)
+        })
+        .await
     }
 
     /// Returns the writes that store `keys`, for a cut with the entries up to `covered_sequence`.
@@ -176,7 +221,13 @@ impl LocalCopy {
         }
         let edit_table = self.create_edit_table(table.schema.id).await?;
         if covers_edit {
-            let stored = self.read_rows(&edit_table, vec![vec![COVERED_SEQUENCE_KEY]]).await?.pop();
+            let (storage, schema) =
+                (self.replication.get_storage().clone(), edit_table.schema.clone());
+            let read_row = move || {
+                let keys = [vec![COVERED_SEQUENCE_KEY]];
+                storage.read_rows(PARTITION, &schema, &keys, &get_newest_vector(&storage))
+            };
+            let stored = run_blocking(read_row).await?.pop();
             edits.push((
                 COVERED_SEQUENCE_KEY,
                 stored.flatten(),
@@ -192,16 +243,43 @@ impl LocalCopy {
         mutations.extend(build_mutation(&edit_table, operations.collect()));
         Ok(mutations)
     }
+}
 
-    async fn read_rows(&self, table: &CatalogTable, keys: Vec<Row>) -> SqlResult<Vec<Option<Row>>> {
-        if keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (storage, schema) = (self.replication.get_storage().clone(), table.schema.clone());
-        // The replica also has the commits of erasures, which a cut must include.
-        let vector = storage.list_replicas().pop().map(|(_, vector)| vector).unwrap_or_default();
-        run_blocking(move || storage.read_rows(PARTITION, &schema, &keys, &vector)).await
+/// Does what [`LocalCopy::load_keys`] does, at the cut `vector` that has `catalog`. It waits for the disk.
+pub(super) fn read_key_states(
+    (storage, catalog, vector): (&Storage, &Catalog, &VersionVector),
+    table: &Arc<CatalogTable>,
+    keys: Vec<Row>,
+    covered_sequence: u64,
+) -> SqlResult<TableKeys> {
+    let (mut edits, mut covered_edit_sequence) = (vec![None; keys.len()], 0);
+    if let Some(edit_table) = find_edit_table(catalog, table.schema.id) {
+        let edit_keys = keys.iter().map(encode_bytes).chain([COVERED_SEQUENCE_KEY]);
+        let edit_keys = edit_keys.map(|key| vec![key]).collect_vec();
+        edits = storage.read_rows(PARTITION, &edit_table.schema, &edit_keys, vector)?;
+        covered_edit_sequence = edits.pop().flatten().map_or(Ok(0), |row| decode_state(&row))?;
     }
+    let rows = storage.read_rows(PARTITION, &table.schema, &keys, vector)?;
+    let mut states = HashMap::with_capacity(keys.len());
+    for ((key, stored_row), stored_edit) in keys.into_iter().zip(rows).zip(edits) {
+        let row = stored_row.as_ref().map(|stored| stored[..stored.len() - 1].to_vec());
+        let sequence = stored_row.as_ref().map_or(0, get_pending_sequence);
+        let (confirmed_row, position): (_, Position) = match &stored_edit {
+            Some(edit) => decode_state(edit)?,
+            None => (row.clone().filter(|_| sequence <= covered_sequence), (sequence, 0)),
+        };
+        let position = position.max((covered_edit_sequence, usize::MAX));
+        let has_pending_edit = stored_edit.is_some();
+        let state =
+            KeyState { stored_row, stored_edit, confirmed_row, row, position, has_pending_edit };
+        states.insert(key, state);
+    }
+    Ok(TableKeys { table: table.clone(), states })
+}
+
+/// Returns all commits of the replica. Those include the commits of erasures, which a cut must have.
+fn get_newest_vector(storage: &Storage) -> VersionVector {
+    storage.list_replicas().pop().map(|(_, vector)| vector).unwrap_or_default()
 }
 
 /// Returns the local form of `row` of the cluster, which is not pending.

@@ -9,14 +9,14 @@
 //! is removed from the file before the rows change, so a crash in between causes a reload and no wrong row.
 
 mod changes;
+mod files;
 mod keys;
 mod operations;
 mod overwrites;
 mod reload;
+mod snapshot;
 
 use std::collections::HashMap;
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,17 +28,15 @@ use rumordb_replication::{CommitRequest, Replication};
 use rumordb_types::{CommitId, Cut, Mutation, PartitionId, SqlError, SqlResult, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
+use self::files::{AppliedEntryFile, DEFINITIONS_FILE, STATE_FILE, read_states};
 pub(crate) use self::overwrites::PendingOverwrites;
-use crate::message::{
-    ChangeRequest, PublishedTable, append_checksum, encode_value, hash_tables, verify_checksum,
-};
+pub use self::snapshot::CopySnapshot;
+use crate::Outbox;
+use crate::message::{ChangeRequest, PublishedTable, hash_tables};
 use crate::transaction::{MAX_EARLIER_BOOT_COUNT, ReadPosition};
-use crate::{Outbox, run_blocking};
 
 /// The schema of the tables that hold the copy.
 pub const LOCAL_SCHEMA: &str = "local";
-const STATE_FILE: &str = "local_copy.state";
-const FORMAT_VERSION: u8 = 1;
 /// A one-node cluster has only this partition.
 const PARTITION: PartitionId = PartitionId(0);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,6 +60,7 @@ pub(crate) struct LocalCopy {
     staged: CopyState,
     /// The entries up to this sequence are in the tables of `current`.
     applied_sequence: u64,
+    applied_entry_file: AppliedEntryFile,
     /// The cut that edits have seen. A gateway must be able to read it, so it is one that is not yet
     /// replicated only if that has changed a row.
     read_cut: Option<String>,
@@ -102,10 +101,12 @@ impl LocalCopy {
         }
         replication.get_view().get_seals().remove_void_commits(&mut token.vector);
         wait_until_applied(&replication, &token).await?;
-        let states = read_states(&*file_system)?;
+        let states = read_states(&*file_system, STATE_FILE)?;
+        let definitions = read_states(&*file_system, DEFINITIONS_FILE)?.pop().unwrap_or_default();
         let (current, staged, applied_sequence) = Default::default();
         let mut copy = Self {
             read_cut: None,
+            applied_entry_file: AppliedEntryFile::open(&*file_system),
             replication,
             file_system,
             outbox,
@@ -118,9 +119,13 @@ impl LocalCopy {
         match states.iter().find(|state| copy.is_intact(state)) {
             Some(state) => copy.current = state.clone(),
             None => {
-                copy.current.tables = states.into_iter().next().unwrap_or_default().tables;
+                copy.current.tables.clone_from(&states.first().unwrap_or(&definitions).tables);
                 copy.discard_rows().await?;
+                copy.applied_entry_file.write_entry((0, 0));
             }
+        }
+        if definitions.tables != copy.current.tables {
+            copy.write_definitions().await;
         }
         copy.applied_sequence = copy.current.covered_sequence;
         copy.current.overwrites = copy.read_covered_overwrites(&copy.current).await?;
@@ -162,7 +167,7 @@ impl LocalCopy {
     }
 
     /// Applies the outbox, and returns a cut with no part of any later change.
-    pub async fn choose_read_cut(&mut self) -> SqlResult<(Cut, ReadPosition)> {
+    pub async fn choose_read_cut(&mut self) -> SqlResult<CopySnapshot> {
         if !self.is_loaded() {
             let message = "this store has not loaded its local copy from the cluster";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
@@ -186,7 +191,9 @@ impl LocalCopy {
                 .collect(),
             overwrites: self.current.overwrites.clone(),
         };
-        Ok((cut, position))
+        let (catalog, replication) =
+            (self.replication.get_storage().get_catalog(), self.replication.clone());
+        Ok(CopySnapshot { cut, position, catalog, replication })
     }
 
     async fn apply_new_entries(&mut self) -> SqlResult<()> {
@@ -207,9 +214,16 @@ impl LocalCopy {
         let is_loaded = state.load_time.is_some();
         let covered_sequences =
             self.outbox.get_released_sequence()..=self.outbox.get_last_sequence();
+        // A restored outbox lacks entries that the tables have, and would reuse their sequences.
+        let has_applied_entry =
+            self.applied_entry_file.read_entry().is_none_or(|(boot_id, sequence)| {
+                sequence <= self.outbox.get_released_sequence()
+                    || self.outbox.find_boot_id(sequence) == Some(boot_id)
+            });
         state.tables.iter().zip(&state.local_ids).all(is_current)
             && state.last_commit.is_none_or(|commit| self.token.vector.contains_commit(commit))
-            && (!is_loaded || covered_sequences.contains(&state.covered_sequence))
+            && (!is_loaded
+                || has_applied_entry && covered_sequences.contains(&state.covered_sequence))
     }
 
     fn get_local_table(&self, id: TableId) -> SqlResult<Arc<CatalogTable>> {
@@ -232,13 +246,6 @@ impl LocalCopy {
             self.replication.wait_until_visible(&self.token, APPLY_TIMEOUT).await?;
         }
         Ok(Some(receipt.id))
-    }
-
-    /// Replaces the state file. The next process takes the first of `states` that matches the tables.
-    async fn write_states(&self, states: &[&CopyState]) -> SqlResult<()> {
-        let contents = append_checksum(encode_value(&(FORMAT_VERSION, states)));
-        let file_system = self.file_system.clone();
-        run_blocking(move || Ok(file_system.replace_file(Path::new(STATE_FILE), &contents)?)).await
     }
 }
 
@@ -263,19 +270,4 @@ async fn wait_unless_disk_full<T>(
             return Err(SqlError::new(SqlState::DISK_FULL, message));
         }
     }
-}
-
-/// Returns the states in the file, or none if it is missing or damaged.
-fn read_states(file_system: &dyn FileSystem) -> SqlResult<Vec<CopyState>> {
-    let contents = match file_system.read_file(Path::new(STATE_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        result => result?,
-    };
-    if let Some([FORMAT_VERSION, payload @ ..]) = verify_checksum(&contents)
-        && let Ok(states) = postcard::from_bytes(payload)
-    {
-        return Ok(states);
-    }
-    tracing::warn!(file = STATE_FILE, "ignoring a file that is damaged or of another version");
-    Ok(Vec::new())
 }

@@ -40,9 +40,18 @@ pub(super) fn iter_operations<'a>(
             };
             let has_key = table.primary_key.len() == write.key_columns.len()
                 && table.primary_key.iter().all(is_key_source);
-            let rows = (write.kind == WriteKind::Insert || has_key).then(|| write.iter_rows())?;
-            Some(rows.filter_map(move |row| {
-                Some((table_index, convert_row(table, schema, &sources, write.kind, &row)?))
+            let is_applicable = write.kind == WriteKind::Insert || has_key;
+            Some(write.iter_rows().filter_map(move |row| {
+                let operation = convert_row(table, schema, &sources, write.kind, &row);
+                let operation = operation.filter(|_| is_applicable);
+                if operation.is_none() {
+                    tracing::warn!(
+                        sequence,
+                        table = table.name,
+                        "a pending write no longer fits its table"
+                    );
+                }
+                Some((table_index, operation?))
             }))
         });
         operations.flatten().enumerate().map(|(index, (table_index, operation))| {

@@ -21,16 +21,26 @@ impl PendingOverwrites {
     /// Adds `pending`, which writes the local table with `schema`.
     pub(super) fn add_operation(&mut self, schema: &TableSchema, pending: &PendingOperation) {
         let (operation, (sequence, _)) = (&pending.operation, pending.position);
-        let mut add_column = |column| self.0.insert(hash_cell(schema, operation, column), sequence);
         match operation {
-            Operation::Delete { .. } => _ = add_column(None),
+            Operation::Delete { .. } => self.add_deletion(schema, operation, sequence),
             Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
                 for assignment in assignments.iter().filter(|found| !found.action.is_increment()) {
-                    add_column(Some(assignment.column));
+                    self.0.insert(hash_cell(schema, operation, Some(assignment.column)), sequence);
                 }
             }
             _ => {}
         }
+    }
+
+    /// Records that the entry with `sequence` has hidden all columns of the row of `operation`.
+    pub(super) fn add_deletion(
+        &mut self,
+        schema: &TableSchema,
+        operation: &Operation,
+        sequence: u64,
+    ) {
+        let last_sequence = self.0.entry(hash_cell(schema, operation, None)).or_default();
+        *last_sequence = sequence.max(*last_sequence);
     }
 
     /// Removes the overwrites of the entries up to `released_sequence`, which are replicated and in the cut.

@@ -145,7 +145,11 @@ impl LocalCopy {
         self.register_tables(&staged);
         self.write_states(&[&staged, &self.current]).await?;
         self.commit_edit(edit).await?;
+        let has_new_definitions = staged.tables != self.current.tables;
         (self.read_cut, self.current) = (staged.cut.clone(), staged);
+        if has_new_definitions {
+            self.write_definitions().await;
+        }
         Ok(())
     }
 

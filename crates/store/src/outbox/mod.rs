@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
-use rumordb_filesystem::{File, FileSystem};
+use rumordb_filesystem::{File, FileSystem, read_intact_blocks};
 use rumordb_replication::Replication;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
@@ -39,6 +39,9 @@ const RESERVE_DIVISOR: u64 = 2;
 /// The reservations of the local copy are estimates, so appends leave this further part of them, as a divisor.
 const RESERVATION_MARGIN_DIVISOR: u64 = 8;
 
+/// Stands for the bytes that the device cannot read. Zeros would count as an unacknowledged write.
+const UNREADABLE_BYTE: u8 = 0xff;
+
 type PendingAppend = (Vec<u8>, oneshot::Sender<SqlResult<()>>);
 
 /// The transactions that the cluster may still need from this store.
@@ -54,6 +57,8 @@ pub struct Outbox {
     earlier_boots: Vec<(BootId, u64)>,
     last_sequence: AtomicU64,
     released_sequence: AtomicU64,
+    /// The last entry that the local copy could not decode.
+    damaged_sequence: AtomicU64,
     /// A cut that holds the removed entries, or [`UNKNOWN_CUT`]. It is `None` before the first removal.
     released_cut: Mutex<Option<String>>,
     /// The one-node cluster of the local copy, which shares the disk.
@@ -67,16 +72,19 @@ impl Outbox {
         check_identity(&*file_system, store_id)?;
         let names = file_system.list_directory(Path::new(DIRECTORY))?;
         let mut files = BTreeMap::new();
-        let mut last_sequence = 0;
+        let (mut last_sequence, mut empty_files) = (0, BTreeMap::new());
         for (first_sequence, boot_id) in names.iter().filter_map(|name| parse_file_name(name)) {
-            let path = build_path(first_sequence, boot_id);
             // The previous process may have ended between a write and its fsync.
-            file_system.open_file(&path)?.sync_data()?;
-            let entries =
-                parse_frames(file_system.read_file(&path)?.into(), boot_id, first_sequence);
+            file_system.open_file(&build_path(first_sequence, boot_id))?.sync_data()?;
+            let entries = read_entries(&*file_system, first_sequence, boot_id)?;
             last_sequence =
                 entries.last().map_or(last_sequence.max(first_sequence - 1), |entry| entry.0);
-            files.extend((!entries.is_empty()).then_some((first_sequence, boot_id)));
+            if entries.is_empty() { &mut empty_files } else { &mut files }
+                .insert(first_sequence, boot_id);
+        }
+        // A later file starts after the entries that such a file has lost. They are listed as damaged.
+        for (&first_sequence, &boot_id) in empty_files.range(..=last_sequence) {
+            files.entry(first_sequence).or_insert(boot_id);
         }
         let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
         let boots = files.values().copied().zip(ends);
@@ -88,6 +96,7 @@ impl Outbox {
                 .collect(),
             released_sequence: released_sequence.into(),
             last_sequence: last_sequence.into(),
+            damaged_sequence: 0.into(),
             file_system,
             files: files.into(),
             active_file: Mutex::default(),
@@ -120,6 +129,25 @@ impl Outbox {
     /// Returns the sequence up to which the entries are removed.
     pub(crate) fn get_released_sequence(&self) -> u64 {
         self.released_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns the boot of the entry with `sequence`, if a file has that.
+    pub(crate) fn find_boot_id(&self, sequence: u64) -> Option<BootId> {
+        let boot_id = self.files.read().range(..=sequence).next_back().map(|(_, &id)| id);
+        boot_id.filter(|_| sequence <= self.get_last_sequence())
+    }
+
+    /// Records that decoding the entry with `sequence` fails with `error`.
+    pub(crate) fn record_damage(&self, sequence: u64, error: &SqlError) {
+        if self.damaged_sequence.fetch_max(sequence, Ordering::AcqRel) < sequence {
+            tracing::error!(sequence, %error, "the local copy skips a damaged entry of the outbox");
+        }
+    }
+
+    /// Returns the sequence of a damaged entry that is not removed.
+    pub(crate) fn get_damaged_sequence(&self) -> Option<u64> {
+        let sequence = self.damaged_sequence.load(Ordering::Acquire);
+        (sequence > self.get_released_sequence()).then_some(sequence)
     }
 
     /// Returns a cut of the cluster that holds the removed entries.
@@ -181,11 +209,10 @@ impl Outbox {
             let omitted_end = if boot_id == applied.0 { applied.1 } else { 0 };
             let sequences =
                 first_sequence.max(start_sequence.max(omitted_end) + 1)..=end.min(last_sequence);
-            let mut contents = Bytes::new();
-            if !sequences.is_empty() {
-                contents = self.file_system.read_file(&build_path(first_sequence, boot_id))?.into();
-            }
-            let mut entries = parse_frames(contents, boot_id, first_sequence);
+            let mut entries = match sequences.is_empty() {
+                true => Vec::new(),
+                false => read_entries(&*self.file_system, first_sequence, boot_id)?,
+            };
             entries.retain(|(sequence, _)| sequences.contains(sequence));
             // The end of the file is lost. The gateway lists an empty entry as damaged.
             if !sequences.is_empty()
@@ -251,7 +278,10 @@ impl Outbox {
         let released = files.extract_if(..first_kept, |_, _| true).collect_vec();
         drop(files);
         for (first_sequence, boot_id) in released {
-            self.file_system.remove_file(&build_path(first_sequence, boot_id))?;
+            match self.file_system.remove_file(&build_path(first_sequence, boot_id)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
         }
         Ok(())
     }
@@ -333,6 +363,25 @@ impl Outbox {
     }
 }
 
+/// Returns the entries of the file of `boot_id` that starts at `first_sequence`, each with its sequence.
+fn read_entries(
+    file_system: &dyn FileSystem,
+    first_sequence: u64,
+    boot_id: BootId,
+) -> SqlResult<Vec<(u64, Bytes)>> {
+    let path = build_path(first_sequence, boot_id);
+    let file = match file_system.open_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result?,
+    };
+    let report_error = |error, offset| {
+        tracing::error!(%error, ?path, offset, "skipping an unreadable block of the outbox");
+    };
+    let contents =
+        read_intact_blocks(&*file, 0..file.get_length()?, UNREADABLE_BYTE, report_error)?;
+    Ok(parse_frames(contents.into(), boot_id, first_sequence))
+}
+
 /// Returns the stored cut if it is intact and holds the entries up to `released_sequence`.
 fn read_released_cut(file_system: &dyn FileSystem, released_sequence: u64) -> Option<String> {
     let contents = file_system.read_file(Path::new(RELEASED_CUT_FILE)).unwrap_or_default();
@@ -342,21 +391,23 @@ fn read_released_cut(file_system: &dyn FileSystem, released_sequence: u64) -> Op
     }
 }
 
-/// Fails if the outbox has another format or belongs to another store.
+/// Fails if the outbox has another format or belongs to another store. Replaces a damaged record of those.
 fn check_identity(file_system: &dyn FileSystem, store_id: i32) -> SqlResult<()> {
+    use io::ErrorKind::{InvalidData, NotFound};
     let expected = format!("format {FORMAT_VERSION} of store {store_id}");
-    match file_system.read_file(Path::new(IDENTITY_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            Ok(file_system.replace_file(Path::new(IDENTITY_FILE), expected.as_bytes())?)
-        }
-        Err(error) => Err(error.into()),
-        Ok(stored) if stored == expected.as_bytes() => Ok(()),
-        Ok(stored) => {
-            let stored = stored.escape_ascii();
+    let stored = match file_system.read_file(Path::new(IDENTITY_FILE)) {
+        Err(error) if matches!(error.kind(), NotFound | InvalidData) => String::new(),
+        result => result?.escape_ascii().to_string(),
+    };
+    let fields = stored.strip_prefix("format ").and_then(|rest| rest.split_once(" of store "));
+    match fields.map(|(version, id)| (version.parse::<u32>(), id.parse::<i32>())) {
+        _ if stored == expected => Ok(()),
+        Some((Ok(_), Ok(_))) => {
             let message =
                 format!("{IDENTITY_FILE} says \"{stored}\", but \"{expected}\" is expected");
             Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
         }
+        _ => Ok(file_system.replace_file(Path::new(IDENTITY_FILE), expected.as_bytes())?),
     }
 }
 
@@ -478,6 +529,17 @@ mod tests {
         append_entry(&outbox, 3).unwrap();
         let batch = start_boot(&file_system, 0).read_batch(0, NO_OMISSION).unwrap();
         assert_eq!(batch.entries, [(1, vec![1].into()), (2, vec![1; 3].into())]);
+    }
+
+    #[test]
+    fn zeroed_first_file_yields_a_damaged_entry() {
+        let file_system = Arc::<MemoryFileSystem>::default();
+        let first_id = start_boot(&file_system, 3).boot_id;
+        start_boot(&file_system, 1);
+        file_system.replace_file(&build_path(1, first_id), &[0; 75]).unwrap();
+        file_system.replace_file(Path::new(IDENTITY_FILE), b"forlat 1 of store 17").unwrap();
+        let batch = start_boot(&file_system, 0).read_batch(0, NO_OMISSION).unwrap();
+        assert_eq!((batch.boot_id, batch.entries), (first_id, vec![(3, Bytes::new())]));
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod edit;
 mod statements;
 
 use itertools::Itertools;
+use rumordb_catalog::ColumnSpecification;
 use rumordb_sql::{format_value, parse_text};
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{
@@ -36,6 +37,10 @@ pub struct Transaction {
     /// What its edits have seen.
     #[serde(skip)]
     pub read_position: ReadPosition,
+    /// The `TimeZone` in which its rows have passed `CHECK` constraints, if any. In both formats it can follow
+    /// all other fields, where a gateway that does not know it ignores it.
+    #[serde(skip)]
+    pub time_zone: Option<String>,
 }
 
 /// The state of the local copy that a transaction has read.
@@ -151,7 +156,7 @@ impl Transaction {
         rows: impl IntoIterator<Item = &'a [Value]>,
     ) -> SqlResult<()> {
         let write = self.start_write(table, WriteKind::Insert);
-        rows.into_iter().for_each(|row| write.append_values(table, row));
+        rows.into_iter().try_for_each(|row| write.append_values(table, row))?;
         self.check_size()
     }
 
@@ -170,7 +175,7 @@ impl Transaction {
         for run in operations.chunk_by(have_equal_variants) {
             let write = self.start_write(table, classify_operation(&run[0])?);
             for operation in run {
-                write.append_operation(table, schema, operation);
+                write.append_operation(table, schema, operation)?;
                 if write.kind != WriteKind::Insert {
                     write.rows.extend(encode_value(&overwrites.list_columns(schema, operation)));
                 }
@@ -187,10 +192,12 @@ impl Transaction {
     /// Returns the outbox entry.
     pub fn encode_entry(&self) -> SqlResult<Vec<u8>> {
         let kinds = self.writes.iter().map(|write| (write.kind, &write.key_columns));
-        let entry = append_checksum(match self.has_edits() {
+        let mut payload = match self.has_edits() {
             true => encode_value(&(EDIT_FORMAT, self, kinds.collect_vec(), &self.read_position)),
             false => encode_value(&(INSERT_FORMAT, self)),
-        });
+        };
+        payload.extend(self.time_zone.iter().flat_map(encode_value));
+        let entry = append_checksum(payload);
         check_size(entry.len()).map(|()| entry)
     }
 
@@ -198,13 +205,14 @@ impl Transaction {
     pub fn decode_entry(entry: &[u8]) -> SqlResult<Self> {
         let build_error = |cause: &str| build_corruption_error("the outbox entry", cause);
         let transaction = match verify_checksum(entry) {
-            Some([INSERT_FORMAT, payload @ ..]) => postcard::from_bytes(payload),
-            Some([EDIT_FORMAT, payload @ ..]) => {
-                postcard::from_bytes(payload).map(Self::from_parts)
-            }
+            Some([INSERT_FORMAT, payload @ ..]) => postcard::take_from_bytes(payload),
+            Some([EDIT_FORMAT, payload @ ..]) => postcard::take_from_bytes(payload)
+                .map(|(parts, rest)| (Self::from_parts(parts), rest)),
             _ => return Err(build_error("its checksum or its format version does not match")),
         };
-        let transaction: Self = transaction.map_err(|error| build_error(&error.to_string()))?;
+        let (mut transaction, mut rest): (Self, _) =
+            transaction.map_err(|error| build_error(&error.to_string()))?;
+        transaction.time_zone = take_value(&mut rest);
         match transaction.writes.iter().all(Write::has_valid_rows)
             && transaction.read_position.earlier_boots.len() <= MAX_EARLIER_BOOT_COUNT
         {
@@ -223,7 +231,7 @@ impl Transaction {
         for (write, kind) in writes.iter_mut().zip(kinds) {
             (write.kind, write.key_columns) = kind;
         }
-        Self { writes, read_position }
+        Self { writes, read_position, time_zone: None }
     }
 
     /// Returns the last write, which is a new one unless it has `table` and `kind`.
@@ -259,11 +267,13 @@ impl Write {
         std::iter::from_fn(move || self.take_row(&mut rest))
     }
 
-    fn append_values(&mut self, table: &PublishedTable, row: &[Value]) {
+    fn append_values(&mut self, table: &PublishedTable, row: &[Value]) -> SqlResult<()> {
         for (value, (_, column)) in row.iter().zip(&table.columns) {
             let text = (*value != Value::Null).then(|| format_value(column.column_type, value));
+            check_text_form(column, text.as_deref())?;
             self.rows.extend(encode_value(&text));
         }
+        Ok(())
     }
 
     fn append_operation(
@@ -271,35 +281,41 @@ impl Write {
         table: &PublishedTable,
         schema: &TableSchema,
         operation: &Operation,
-    ) {
+    ) -> SqlResult<()> {
         if let Operation::Insert { row }
         | Operation::InsertNew { row }
         | Operation::InsertIfAbsent { row }
         | Operation::Upsert { row, .. } = operation
         {
-            self.append_values(table, row);
+            self.append_values(table, row)?;
         } else {
             let mut row = vec![Value::Null; table.columns.len()];
             for (&column, value) in table.primary_key.iter().zip(operation.iter_key(schema)) {
                 row[column] = value.clone();
             }
-            self.append_values(table, &row);
+            self.append_values(table, &row)?;
         }
         let (assignments, branch, defaults) = match operation {
             Operation::Upsert { assignments, branch, defaults, .. } => {
                 (assignments, *branch, Some(defaults))
             }
             Operation::Update { assignments, .. } => (assignments, UpsertBranch::Update, None),
-            _ => return,
+            _ => return Ok(()),
         };
-        for column in &schema.columns[..table.columns.len()] {
+        for (column, (_, specification)) in schema.columns.iter().zip(&table.columns) {
             let assignment = assignments.iter().find(|assignment| assignment.column == column.id);
-            self.rows.extend(encode_value(&ColumnEdit {
-                action: assignment.map(|found| TextAction::new(column.column_type, &found.action)),
-                is_default: defaults.is_some_and(|defaults| defaults.contains_column(column.id)),
-            }));
+            let action = assignment.map(|found| TextAction::new(column.column_type, &found.action));
+            if assignment.is_some_and(|found| !found.action.is_increment()) {
+                check_text_form(
+                    specification,
+                    action.as_ref().and_then(|action| action.operand.as_deref()),
+                )?;
+            }
+            let is_default = defaults.is_some_and(|defaults| defaults.contains_column(column.id));
+            self.rows.extend(encode_value(&ColumnEdit { action, is_default }));
         }
         self.rows.extend(encode_value(&branch));
+        Ok(())
     }
 
     fn take_row<'a>(&self, rest: &mut &'a [u8]) -> Option<WrittenRow<'a>> {
@@ -403,6 +419,21 @@ pub fn parse_value(column_type: ColumnType, text: Option<&str>) -> SqlResult<Val
     text.map_or(Ok(Value::Null), |text| parse_text(column_type, text))
 }
 
+/// Fails unless the local copy and the gateway can parse `text`, the text form of a computed value of `column`.
+fn check_text_form(column: &ColumnSpecification, text: Option<&str>) -> SqlResult<()> {
+    let result = match text {
+        Some(text) if text.contains('\0') => Err(SqlError::unsupported("a zero byte in a text")),
+        _ => parse_value(column.column_type, text).map(drop),
+    };
+    result.map_err(|error| {
+        let message = format!(
+            "a store cannot forward the value of column \"{}\": {}",
+            column.name, error.message
+        );
+        SqlError::new(error.state, message)
+    })
+}
+
 fn check_size(byte_count: usize) -> SqlResult<()> {
     if byte_count <= MAX_TRANSACTION_BYTES {
         return Ok(());
@@ -415,8 +446,6 @@ fn check_size(byte_count: usize) -> SqlResult<()> {
 
 #[cfg(test)]
 mod tests {
-    use rumordb_catalog::ColumnSpecification;
-
     use rumordb_types::{Assignment, AssignmentAction, ColumnDefinition, Distribution, TableId};
 
     use super::*;
@@ -485,12 +514,23 @@ mod tests {
         let entry = build_transaction().encode_entry().unwrap();
         assert_eq!(
             Transaction::decode_entry(&entry).unwrap().format_statements(str::to_owned),
-            "INSERT INTO sales (id, \"Note\") VALUES ('1', 'it''s'), ('2', NULL);\n\
+            "INSERT INTO sales (id, \"Note\") VALUES ('1', 'it''s'), ('2', NULL) ON CONFLICT DO NOTHING;\n\
              UPDATE sales SET \"Note\" = NULL WHERE id = '1';\n\
              INSERT INTO sales AS existing (id, \"Note\") VALUES ('3', NULL) \
              ON CONFLICT (id) DO UPDATE SET \"Note\" = NULL;\n\
              DELETE FROM sales WHERE id = '1';\n"
         );
+    }
+
+    #[test]
+    fn time_zone_is_an_optional_last_field() {
+        let mut transaction = build_transaction();
+        let plain_entry = transaction.encode_entry().unwrap();
+        assert_eq!(Transaction::decode_entry(&plain_entry).unwrap().time_zone, None);
+        transaction.time_zone = Some("Asia/Tokyo".into());
+        let entry = transaction.encode_entry().unwrap();
+        assert!(entry.starts_with(verify_checksum(&plain_entry).unwrap()));
+        assert_eq!(Transaction::decode_entry(&entry).unwrap(), transaction);
     }
 
     #[test]

@@ -33,7 +33,10 @@ impl Write {
         };
         let condition = self.key_columns.iter().map(format_condition).join(" AND ");
         match self.kind {
-            WriteKind::Insert => format!("INSERT INTO {table} {}", self.format_values(rows)),
+            // The insert of a store replaces no row, but a plain one of a superuser does.
+            WriteKind::Insert => {
+                format!("INSERT INTO {table} {} ON CONFLICT DO NOTHING", self.format_values(rows))
+            }
             WriteKind::Upsert => format!(
                 "INSERT INTO {table} AS existing {} ON CONFLICT ({}) DO UPDATE SET {}",
                 self.format_values(rows),

@@ -30,8 +30,8 @@ use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission};
 use rumordb_replication::service::{convert_join_error, get_node_name};
 use rumordb_replication::{ConfirmationRequest, ReadCut};
+use rumordb_store::CopySnapshot;
 use rumordb_store::message::{Request, Response, build_message_error};
-use rumordb_store::transaction::ReadPosition;
 use rumordb_types::{ColumnType, Cut, ExclusiveTable, SqlError, SqlResult, SqlState, Value};
 
 pub use self::feed::FeedRounds;
@@ -64,7 +64,9 @@ pub(super) struct GatewayState {
 #[derive(Default)]
 pub(super) struct StoreScope {
     /// At the store: the state of the local copy, once the transaction has read that.
-    pub read_position: Option<ReadPosition>,
+    snapshot: Option<CopySnapshot>,
+    /// At the store: the `TimeZone` of its writes to tables with `CHECK` constraints.
+    time_zone: Option<String>,
     /// At a gateway: what the store had seen, in place of what the gateway has, and the table of receipts.
     pub forwarded_read_cut: Option<(ReadCut, ExclusiveTable)>,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rumordb_catalog::CatalogTable;
 use rumordb_store::message::PublishedTable;
-use rumordb_store::transaction::{MAX_TRANSACTION_BYTES, ReadPosition, Transaction};
+use rumordb_store::transaction::{MAX_TRANSACTION_BYTES, Transaction};
 use rumordb_store::{LOCAL_SCHEMA, Store};
 use rumordb_transaction::{measure_operations, visit_block};
 use rumordb_types::provenance::Action;
@@ -12,6 +12,7 @@ use rumordb_types::{
     Assignment, Mutation, MutationBody, Operation, SqlError, SqlResult, TableSchema, Value,
 };
 
+use super::StoreScope;
 use crate::parser::ControlStatement;
 use crate::plan::query::BoundQuery;
 use crate::plan::{ConflictAction, PlanKind};
@@ -80,14 +81,15 @@ impl Session {
     }
 
     /// At a store node, checks that `tables` are copies, and fixes a cut with all acknowledged writes.
+    ///
+    /// Without a local copy, a read of the catalog or before an insert fixes a cut of empty tables. That has
+    /// no snapshot, so no other read uses it.
     pub(in crate::session) async fn prepare_till_read(
         &mut self,
         kind: ReadKind,
         tables: &[Arc<CatalogTable>],
     ) -> SqlResult<()> {
-        let Some(store) = self.node.store.clone().filter(|_| !tables.is_empty()) else {
-            return Ok(());
-        };
+        let Some(store) = self.node.store.clone() else { return Ok(()) };
         if let Some(table) = tables.iter().find(|table| table.sql_name.schema != LOCAL_SCHEMA) {
             let name = rumordb_sql::quote_identifier(&table.sql_name.name);
             let error = build_store_error(&format!("a query of the whole chain's table {name}"));
@@ -95,12 +97,13 @@ impl Session {
                 "{LOCAL_SCHEMA}.{name} has the rows of this store. Ask the cluster about all others."
             )));
         }
-        if self.transaction.cut.is_none() {
+        if self.transaction.cut.is_none() || self.scope.store.snapshot.is_none() {
             self.pin_cuts();
             match store.choose_read_cut().await {
-                Ok((cut, position)) => {
-                    self.scope.store.read_position = Some(position);
-                    self.record_read(cut, Vec::new(), Default::default())
+                Ok(snapshot) => {
+                    (self.transaction.cut, self.scope.catalog_at_cut) = (None, None);
+                    self.record_read(snapshot.cut.clone(), Vec::new(), Default::default());
+                    self.scope.store.snapshot = Some(snapshot);
                 }
                 Err(_) if kind == ReadKind::BeforeWrite => {}
                 Err(error) => return Err(error),
@@ -128,14 +131,26 @@ impl Session {
         let published =
             self.node.store.as_ref().and_then(|store| store.find_published_table(table.schema.id));
         published.map_or(Ok(()), |published| published.check_is_editable())?;
-        if self.scope.store.read_position.is_none() {
-            self.transaction.cut = None;
-        }
         Box::pin(self.refresh_token(ReadKind::KeyLookup, std::slice::from_ref(table))).await
     }
 
-    /// At a store node, fails with SQLSTATE 0A000 if `body` changes a primary key.
-    pub(in crate::session) fn check_till_writes(&self, body: &MutationBody) -> SqlResult<()> {
+    /// At a store node, fails with SQLSTATE 0A000 if `body` changes a primary key of `table`, or if the gateway
+    /// could not repeat the checks of the transaction in one time zone.
+    pub(in crate::session) fn check_till_writes(
+        &mut self,
+        table: &CatalogTable,
+        body: &MutationBody,
+    ) -> SqlResult<()> {
+        if self.node.store.is_some() && !table.definition.checks.is_empty() {
+            let zone = self.get_settings().get_time_zone().to_string();
+            if *self.scope.store.time_zone.get_or_insert_with(|| zone.clone()) != zone {
+                let feature =
+                    "a change of TimeZone between writes to tables with CHECK constraints";
+                return Err(
+                    build_store_error(feature).with_hint("Use one transaction for each time zone.")
+                );
+            }
+        }
         let is_key_change =
             |operation: &Operation| matches!(operation, Operation::ChangeKey { .. });
         match body {
@@ -154,16 +169,20 @@ impl Session {
         &mut self,
         store: Arc<Store>,
         mutations: Vec<Mutation>,
-        read_position: Option<ReadPosition>,
+        StoreScope { snapshot, time_zone, .. }: StoreScope,
     ) -> SqlResult<()> {
+        let (read_position, mutations) = match snapshot {
+            Some(snapshot) => snapshot.resolve_read_position(mutations).await?,
+            None => (Default::default(), mutations),
+        };
+        let transaction = Transaction { writes: Vec::new(), read_position, time_zone };
         let measure_mutation = |mutation: &Mutation| match &mutation.body {
             MutationBody::Operations(operations) => measure_operations(operations),
             MutationBody::Blocks(_) => MAX_TRANSACTION_BYTES,
         };
         let (shared_store, byte_count) =
             (store.clone(), mutations.iter().map(measure_mutation).sum());
-        let convert =
-            move || build_transaction(&shared_store, mutations, read_position.unwrap_or_default());
+        let convert = move || add_mutations(&shared_store, transaction, mutations);
         let transaction = self.node.run_conversion(byte_count, convert).await?;
         store.commit_transaction(transaction).await
     }
@@ -186,12 +205,11 @@ impl Session {
     }
 }
 
-fn build_transaction(
+fn add_mutations(
     store: &Store,
+    mut transaction: Transaction,
     mutations: Vec<Mutation>,
-    read_position: ReadPosition,
 ) -> SqlResult<Transaction> {
-    let mut transaction = Transaction { writes: Vec::new(), read_position };
     for Mutation { schema, body } in mutations {
         let table = store.find_published_table(schema.id);
         let table =
