@@ -119,14 +119,25 @@ impl NameVersions {
 
     /// Returns the commits that concern `names`, schemas, roles or privileges.
     pub fn get_version(&self, names: &[String]) -> VersionVector {
-        let mut version = self
+        let version = self
             .tables
             .get(&CATALOG_TABLE_ID)
             .map(|(_, version)| version.clone())
             .unwrap_or_default();
+        self.join_names(version, names)
+    }
+
+    fn join_names(&self, mut version: VersionVector, names: &[String]) -> VersionVector {
         let versions = names.iter().filter_map(|name| self.names.get(get_base_name(name)));
         versions.for_each(|other| version.join(other));
         version
+    }
+}
+
+impl super::Catalog {
+    /// Returns the commits that concern the tables with `names`, without those of schemas, roles or privileges.
+    pub fn get_table_version(&self, names: &[String]) -> VersionVector {
+        self.name_versions.join_names(VersionVector::default(), names)
     }
 }
 

@@ -27,7 +27,7 @@ pub use row::{
     Row, ValueFormatter, apply_assignments, apply_operation, build_range_error, check_column_value,
     read_rows,
 };
-pub use token::{decode_token, encode_token};
+pub use token::{decode_token, decode_token_suffix, encode_token, encode_token_with_suffix};
 pub use transaction::{PendingCommit, Savepoint, Transaction};
 pub use validator::{
     CommitValidator, TableUse, build_replacement_error, find_same_table, redirects_writes,

@@ -1,5 +1,5 @@
 //! The text of a session token: a version byte, a cut, the DDL in that cut which some node may lack,
-//! and a MAC, in URL-safe Base64.
+//! an optional suffix and a MAC, in URL-safe Base64.
 //!
 //! The MAC keeps a client from presenting a cut that no node issued, which could make its commits
 //! depend on commits that do not exist, or move the clocks.
@@ -9,7 +9,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use ring::hmac;
 use rumordb_catalog::TableChanges;
 use rumordb_replication::CompactCut;
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_types::{SqlError, SqlResult, SqlState, VersionVector};
 
 /// Version 1 has the same encoding, with fewer kinds of catalog entries.
 const FORMAT_VERSION: u8 = 2;
@@ -17,7 +17,38 @@ const MAC_LENGTH: usize = 32;
 
 /// Returns the token of `cut` and `changes`.
 pub fn encode_token(key: &[u8; 32], cut: &CompactCut, changes: &TableChanges) -> SqlResult<String> {
-    let mut bytes = postcard::to_vec(&(FORMAT_VERSION, cut, changes))
+    sign_payload(key, postcard::to_vec(&(FORMAT_VERSION, cut, changes)))
+}
+
+/// Does the same with a `suffix`, which [`decode_token`] of any release ignores.
+pub fn encode_token_with_suffix(
+    key: &[u8; 32],
+    cut: &CompactCut,
+    changes: &TableChanges,
+    suffix: &VersionVector,
+) -> SqlResult<String> {
+    sign_payload(key, postcard::to_vec(&(FORMAT_VERSION, cut, changes, suffix)))
+}
+
+/// Returns the suffix of the token `text`, if that is valid and has one.
+pub fn decode_token_suffix(key: &[u8; 32], text: &str) -> Option<VersionVector> {
+    let fields =
+        postcard::from_bytes::<(u8, CompactCut, TableChanges, _)>(&verify_payload(key, text)?);
+    Some(fields.ok()?.3)
+}
+
+fn verify_payload(key: &[u8; 32], text: &str) -> Option<Vec<u8>> {
+    let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (payload, mac) = bytes.split_last_chunk::<MAC_LENGTH>()?;
+    hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, key), payload, mac).ok()?;
+    Some(payload.to_vec())
+}
+
+fn sign_payload(
+    key: &[u8; 32],
+    payload: Result<Vec<u8>, impl std::fmt::Display>,
+) -> SqlResult<String> {
+    let mut bytes = payload
         .map_err(|error| SqlError::internal(format!("cannot encode the session token: {error}")))?;
     let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &bytes);
     bytes.extend_from_slice(mac.as_ref());
@@ -26,12 +57,6 @@ pub fn encode_token(key: &[u8; 32], cut: &CompactCut, changes: &TableChanges) ->
 
 /// Returns the contents of a token that [`encode_token`] has issued with `key`, or of the empty string.
 pub fn decode_token(key: &[u8; 32], text: &str) -> SqlResult<(CompactCut, TableChanges)> {
-    let verify_payload = || {
-        let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (payload, mac) = bytes.split_last_chunk::<MAC_LENGTH>()?;
-        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, key), payload, mac).ok()?;
-        Some(payload.to_vec())
-    };
     if text.is_empty() {
         return Ok(Default::default());
     }
@@ -39,7 +64,7 @@ pub fn decode_token(key: &[u8; 32], text: &str) -> SqlResult<(CompactCut, TableC
         let message = format!("invalid value for parameter \"rumordb.session_token\": {cause}");
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
     };
-    match verify_payload().as_deref() {
+    match verify_payload(key, text).as_deref() {
         Some([1..=FORMAT_VERSION, body @ ..]) => {
             postcard::from_bytes(body).map_err(|error| build_error(&error.to_string()))
         }

@@ -129,7 +129,6 @@ def check_delete_beside_key_change(start_shop, primary_key):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a deletion without a row is discarded")
 def test_store_delete_beside_a_key_change_is_listed(start_shop):
     check_delete_beside_key_change(start_shop, "sale_id")
 
@@ -320,7 +319,6 @@ def check_absent_row_insert(start_shop, is_rejected):
     assert fetch_value(office, "SELECT quantity FROM stock") == 48
 
 
-@pytest.mark.xfail(strict=True, reason="the statements of a rejection omit ON CONFLICT")
 def test_repeated_rejection_keeps_on_conflict_do_nothing(start_shop):
     check_absent_row_insert(start_shop, is_rejected=True)
 

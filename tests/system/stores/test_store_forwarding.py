@@ -275,7 +275,7 @@ def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, grante
 
     def has_gateway_answered():
         error = fetch_value(till, "SELECT error FROM system.outbox") or ""
-        return "which are needed because a transaction" in error or count_problems(office) != (0, 0)
+        return "this node lacks DDL" in error or count_problems(office) != (0, 0)
 
     wait_until(has_gateway_answered, TIMEOUT_SECONDS)
     assert count_problems(office) == (0, 0)

@@ -1,7 +1,8 @@
 //! Divides the entries of a batch into commits.
 //!
 //! A commit has one read cut, and its operations count as having seen each other. So an entry starts a new
-//! commit if it has read another cut, or overwrites an edit of the same commit that it has not seen.
+//! commit if it has read another cut, or overwrites a write of the same commit that it has not seen.
+//! The checks of a commit also have one time zone.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rumordb_sql::format_value;
 use rumordb_store::message::BootId;
-use rumordb_store::transaction::{Transaction, WriteKind};
+use rumordb_store::transaction::{Transaction, WriteKind, WriteTarget};
 use rumordb_types::encoding::hash_to_integer;
-use rumordb_types::{ColumnType, Value};
+use rumordb_types::{ColumnType, UpsertBranch, Value};
 
 use super::validation::Rejection;
 
@@ -30,35 +31,69 @@ pub(super) struct CommitGroup {
     pub read_cut: Option<Option<String>>,
     /// Those that the edits name. They are equal for all entries of a boot.
     pub earlier_boots: Vec<(BootId, u64)>,
+    /// That of the entries that have one.
+    pub time_zone: Option<String>,
+}
+
+/// The last sequence in a group that has written each key, by a hash of the table's name and the key.
+#[derive(Default)]
+struct WrittenKeys<'a> {
+    /// The key columns of each target that the batch edits. An insert names none.
+    key_columns: HashMap<&'a WriteTarget, &'a [usize]>,
+    sequences: HashMap<u64, u64>,
+}
+
+impl CommitGroup {
+    /// Removes and returns the second half of the entries, which must be at least two.
+    pub fn split_off_half(&mut self) -> Self {
+        let entries = self.entries.split_off(self.entries.len() / 2);
+        let (first_sequence, last_sequence) = (entries[0].0, self.last_sequence);
+        let is_later = |rejection: &mut Rejection| rejection.sequence > first_sequence;
+        self.last_sequence = first_sequence - 1;
+        Self {
+            entries,
+            rejections: self.rejections.extract_if(.., is_later).collect(),
+            last_sequence,
+            read_cut: self.read_cut.clone(),
+            earlier_boots: self.earlier_boots.clone(),
+            time_zone: self.time_zone.clone(),
+        }
+    }
 }
 
 /// Decodes `entries`, and returns at least one group.
 pub(super) fn group_entries(entries: Vec<(u64, Bytes)>) -> Vec<CommitGroup> {
+    let transactions =
+        entries.iter().map(|(_, entry)| Transaction::decode_entry(entry).map(Arc::new));
+    let transactions = transactions.collect_vec();
+    let writes = transactions.iter().flatten().flat_map(|transaction| &transaction.writes);
+    let edits = writes.filter(|write| write.kind != WriteKind::Insert);
+    let key_columns = edits.map(|write| (&write.target, &write.key_columns[..])).collect();
+    let mut written_keys = WrittenKeys { key_columns, ..WrittenKeys::default() };
     let (mut groups, mut group) = (Vec::new(), CommitGroup::default());
-    // The last sequence in `group` with an edit of each key.
-    let mut edit_sequences = HashMap::new();
-    for (sequence, entry) in entries {
-        match Transaction::decode_entry(&entry) {
-            Ok(transaction) if transaction.has_edits() => {
-                let (position, keys) = (&transaction.read_position, list_edited_keys(&transaction));
-                let overwrites_unseen_edit = keys.iter().any(|(key, is_overwrite)| {
-                    *is_overwrite && edit_sequences.get(key) > Some(&position.sequence)
-                });
-                if overwrites_unseen_edit
-                    || group.read_cut.as_ref().is_some_and(|cut| *cut != position.cut)
+    for ((sequence, entry), transaction) in entries.into_iter().zip(&transactions) {
+        match transaction {
+            Ok(transaction) => {
+                let Transaction { read_position, time_zone, .. } = &**transaction;
+                let read_cut = transaction.has_edits().then(|| read_position.cut.clone());
+                if written_keys.has_unseen_overwrite(transaction)
+                    || are_different(&group.read_cut, &read_cut)
+                    || are_different(&group.time_zone, time_zone)
                 {
                     groups.push(std::mem::take(&mut group));
-                    edit_sequences.clear();
+                    written_keys.sequences.clear();
                 }
-                edit_sequences.extend(keys.into_iter().map(|(key, _)| (key, sequence)));
-                group.read_cut = Some(position.cut.clone());
-                group.earlier_boots.clone_from(&position.earlier_boots);
-                group.entries.push((sequence, transaction.into()));
+                written_keys.add_transaction(sequence, transaction);
+                if read_cut.is_some() {
+                    group.read_cut = read_cut;
+                    group.earlier_boots.clone_from(&read_position.earlier_boots);
+                }
+                group.time_zone = group.time_zone.or_else(|| time_zone.clone());
+                group.entries.push((sequence, transaction.clone()));
             }
-            Ok(transaction) => group.entries.push((sequence, transaction.into())),
             Err(error) => {
                 let bytes = format_value(ColumnType::Bytea, &Value::Bytes(entry.into()));
-                let statements = format!("-- {bytes}\n");
+                let (error, statements) = (error.clone(), format!("-- {bytes}\n"));
                 group.rejections.push(Rejection { sequence, error, is_applied: false, statements });
             }
         }
@@ -68,16 +103,44 @@ pub(super) fn group_entries(entries: Vec<(u64, Bytes)>) -> Vec<CommitGroup> {
     groups
 }
 
-/// Returns a hash of the table and key of each edit of `transaction`, and whether it replaces any value.
-fn list_edited_keys(transaction: &Transaction) -> Vec<(u64, bool)> {
-    let edits = transaction.writes.iter().filter(|write| write.kind != WriteKind::Insert);
-    let keys = edits.flat_map(|write| {
-        write.iter_rows().map(move |row| {
-            let key = write.key_columns.iter().map(|&index| row.values[index]).collect_vec();
-            let is_overwrite = write.kind == WriteKind::Delete
-                || row.iter_actions().any(|(_, action)| !action.is_increment());
-            (hash_to_integer(&(&write.target.table_name, key)), is_overwrite)
+impl WrittenKeys<'_> {
+    fn add_transaction(&mut self, sequence: u64, transaction: &Transaction) {
+        for write in &transaction.writes {
+            match self.key_columns.get(&write.target) {
+                Some(columns) => {
+                    let keys =
+                        write.iter_rows().map(|row| hash_key(&write.target, columns, &row.values));
+                    self.sequences.extend(keys.map(|key| (key, sequence)));
+                }
+                // An edit can have another definition of the table. The empty key stands for all keys.
+                None => _ = self.sequences.insert(hash_key(&write.target, &[], &[]), sequence),
+            }
+        }
+    }
+
+    /// Returns whether an edit of `transaction` can discard a value because of a write that it has not read.
+    fn has_unseen_overwrite(&self, transaction: &Transaction) -> bool {
+        let is_unseen = |key| self.sequences.get(&key) > Some(&transaction.read_position.sequence);
+        let mut edits = transaction.writes.iter().filter(|write| write.kind != WriteKind::Insert);
+        edits.any(|write| {
+            let mut overwrites = write.iter_rows().filter(|row| {
+                write.kind == WriteKind::Delete
+                    || write.kind == WriteKind::Upsert && row.branch != UpsertBranch::Update
+                    || row.iter_actions().any(|(_, action)| !action.is_increment())
+            });
+            is_unseen(hash_key(&write.target, &[], &[]))
+                || overwrites
+                    .any(|row| is_unseen(hash_key(&write.target, &write.key_columns, &row.values)))
         })
-    });
-    keys.collect()
+    }
+}
+
+fn hash_key(target: &WriteTarget, key_columns: &[usize], values: &[Option<&str>]) -> u64 {
+    let key = key_columns.iter().map(|&index| values[index]).collect_vec();
+    hash_to_integer(&(&target.table_name, key))
+}
+
+/// Returns whether both values are present, and differ.
+fn are_different<T: PartialEq>(left: &Option<T>, right: &Option<T>) -> bool {
+    left.is_some() && right.is_some() && left != right
 }

@@ -195,14 +195,12 @@ impl TargetConverter {
 impl Validator {
     /// Checks that the filter of the table with `index` selects each row that `operations` edit, before and
     /// after the edit. They follow `earlier_operations` of the same commit.
-    ///
-    /// A deletion that finds no row is removed, because it could hit a row that is not yet visible here.
     pub(super) async fn check_edited_rows(
         &self,
         session: &mut Session,
         index: usize,
         earlier_operations: &[Operation],
-        operations: &mut Vec<Operation>,
+        operations: &[Operation],
     ) -> SqlResult<()> {
         let (published, table) =
             (&self.publication.tables[index], &self.publication.sources[index]);
@@ -243,14 +241,10 @@ impl Validator {
         };
         earlier_operations.iter().for_each(|operation| drop(apply_to_row(operation)));
         let mut checked_rows = Vec::new();
-        operations.retain(|operation| {
-            let Some(versions) = apply_to_row(operation).filter(|_| is_edit(operation)) else {
-                return true;
-            };
-            let is_kept = versions[0].is_some() || !matches!(operation, Operation::Delete { .. });
-            checked_rows.extend(versions.into_iter().flatten());
-            is_kept
-        });
+        for operation in operations {
+            let versions = apply_to_row(operation).filter(|_| is_edit(operation));
+            checked_rows.extend(versions.into_iter().flatten().flatten());
+        }
         let columns = describe_columns(schema, &Vec::from_iter(0..schema.columns.len()));
         for rows in checked_rows.chunks(ROWS_PER_CHECK) {
             self.check_filter(session, index, &build_batch(&columns, rows)?).await?;

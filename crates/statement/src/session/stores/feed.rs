@@ -30,12 +30,12 @@ use rumordb_types::encoding::hash_to_integer;
 use rumordb_types::{Cut, SqlError, SqlResult, SqlState};
 use tokio::sync::{Semaphore, oneshot};
 
+use super::definitions::format_copy_cut;
 use super::feed_queries::{FeedQueries, needs_store_join};
 use super::publication::{Publication, list_published_columns};
 use super::reload::Reload;
 use super::{build_text_argument, is_replicated_cut, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
-use crate::session::changes::format_cut;
 use crate::session::{BatchStream, Session};
 use crate::values::{convert_computed_columns, read_rows};
 
@@ -296,7 +296,8 @@ impl FeedReader {
     ) -> SqlResult<Self> {
         let definitions = publication.sources.iter().chain(publication.list_functions());
         definitions.for_each(|definition| cut.join(&definition.creation));
-        let (text, mut session) = (format_cut(&node, &cut)?, Session::start_internal(node)?);
+        let (text, mut session) =
+            (format_copy_cut(&node, &publication, &cut)?, Session::start_internal(node)?);
         // All filters of a publication have the time zone of one statement.
         let filters = (0..publication.tables.len()).map(|index| publication.get_filter(index));
         let filters: Vec<_> = filters.try_collect()?;

@@ -4,6 +4,9 @@
 //! on the previous one, on the receipts that were read and on the cut of the entries that earlier connections
 //! have replicated, so a cut holds a prefix of the outbox. If a
 //! receipt is not yet visible here, its batch commits twice, and identical rows or their stamps make it count once.
+//!
+//! A stalled link or a pause can deliver a batch after the store has sent it elsewhere. So each batch reads the
+//! receipts, and a commit that the store may no longer wait for reads them again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,16 +20,16 @@ use rumordb_storage::build_blocks;
 use rumordb_store::message::{Batch, BootId, Receipt, build_message_error};
 use rumordb_store::transaction::WriteKind;
 use rumordb_types::{
-    Assignment, AssignmentAction, ExclusiveTable, MutationBody, Operation, SqlError, SqlResult,
-    SqlState, TableId, Value, VersionVector,
+    Assignment, AssignmentAction, Cut, ExclusiveTable, MutationBody, Operation, SqlError,
+    SqlResult, SqlState, TableId, Value, VersionVector,
 };
 
 use super::commit_groups::{CommitGroup, group_entries};
-use super::definitions::{check_rejections_are_final, reaches_majority};
+use super::definitions::{Quorum, reaches_majority};
 use super::publication::Publication;
 use super::receipts::BootProgress;
-use super::validation::{Rejection, TableWrites, ValidWrites, Validator};
-use super::{get_store_table, resolve_replicated_cut};
+use super::validation::{Rejection, TableWrites, ValidWrites, Validator, is_size_error};
+use super::{collect_commits, get_store_table, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
@@ -40,6 +43,9 @@ const IDLE_RECEIPT_INTERVAL: Duration = Duration::from_secs(10);
 const WRITES_PER_RECEIPT_ROW: usize = 256;
 /// After this time a batch starts no further commit, so that its receipt precedes the store's timeout.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A store leaves a silent gateway no sooner than this long after its previous response.
+const LATE_COMMIT_TIME: Duration = Duration::from_secs(10);
 
 /// The state of one connection. It must be discarded after an error.
 pub(super) struct Forwarder {
@@ -58,15 +64,20 @@ pub(super) struct Forwarder {
     complete_until: Option<i64>,
     /// When an empty batch next gets a receipt.
     receipt_deadline: Instant,
+    /// After this time the store may have sent its batch to another gateway.
+    commit_deadline: Instant,
+    /// That of the current batch.
+    quorum: Quorum,
 }
 
 /// The row of the connection and the current boot.
+#[derive(Clone)]
 struct ReceiptRow {
     boot_id: BootId,
     connection_id: i64,
     progress: BootProgress,
-    /// The generations of the tables that the store could edit when `progress` was read.
-    editable_tables: Vec<TableId>,
+    /// The generations of the tables that the store could write when `progress` was read.
+    generations: Vec<TableId>,
     write_count: usize,
 }
 
@@ -94,6 +105,8 @@ impl Forwarder {
             response_time: None,
             complete_until: None,
             receipt_deadline: Instant::now(),
+            commit_deadline: Instant::now() + LATE_COMMIT_TIME,
+            quorum: Quorum::None,
         })
     }
 
@@ -104,18 +117,23 @@ impl Forwarder {
             return Err(build_message_error("the sequences of a batch do not ascend"));
         }
         self.session.record_message_time();
-        self.copy_cut = batch.copy_cut.take().or(self.copy_cut.take());
+        self.quorum = Quorum::None;
+        if let Some(copy_cut) = batch.copy_cut.take() {
+            self.session.wait_for_copy_definitions(&copy_cut).await?;
+            self.copy_cut = Some(copy_cut);
+        }
         let node = self.session.node.clone();
         // If this node cannot obtain the cut, the read of the receipts fails and the store tries another.
         let predecessors = resolve_replicated_cut(&node, batch.predecessor_cut.as_deref()).await?;
         self.session.token.join(&predecessors);
-        let publication = Publication::read(&node, self.store_id, self.publication.take()).await?;
-        let mut receipt = self.take_receipt_row(batch.boot_id, &publication).await?;
+        let mut publication =
+            Publication::read(&node, self.store_id, self.publication.take()).await?;
+        let mut receipt = self.take_receipt_row(&batch, &publication).await?;
         let replicated_cut = self.confirm_batches(&mut receipt)?;
         let has_entries = !batch.entries.is_empty();
         batch.entries.retain(|(sequence, _)| *sequence > receipt.progress.applied_sequence);
         if has_entries || self.receipt_deadline <= Instant::now() {
-            if !self.commit_batch(&publication, &mut batch, &mut receipt).await? {
+            if !self.commit_batch(&mut publication, &mut batch, &mut receipt).await? {
                 batch.end_sequence = receipt.progress.applied_sequence;
             }
             // The next receipt can tell that the cluster is complete up to these entries.
@@ -142,6 +160,7 @@ impl Forwarder {
         (self.publication, self.receipt) = (Some(publication), Some(receipt));
         self.session.take_notices();
         self.response_time = Some(Utc::now().timestamp_micros());
+        self.commit_deadline = Instant::now() + LATE_COMMIT_TIME;
         Ok(Receipt {
             applied_sequence,
             replicated_sequence: self.replicated_sequence,
@@ -151,21 +170,21 @@ impl Forwarder {
         })
     }
 
-    /// The copy of a table has its rows without their stamps. So the receipts are read again after each
-    /// copy, in case another gateway has taken over while this one was paused.
+    /// Returns the connection's row, or a new one if another connection has applied more. The copy of a table
+    /// has its rows without their stamps and generated keys, so the receipts are also read after each copy.
     async fn take_receipt_row(
         &mut self,
-        boot_id: BootId,
+        batch: &Batch,
         publication: &Publication,
     ) -> SqlResult<ReceiptRow> {
-        let indices = (0..publication.sources.len())
-            .filter(|&index| publication.is_editable(&self.principal, index));
-        let tables = indices.map(|index| &publication.sources[index]).collect_vec();
-        let editable_tables = tables.iter().map(|table| table.schema.id).collect_vec();
-        let is_current = |receipt: &ReceiptRow| {
-            receipt.boot_id == boot_id && receipt.editable_tables == editable_tables
-        };
-        if let Some(receipt) = self.receipt.take().filter(is_current) {
+        let (boot_id, tables) = (batch.boot_id, self.list_writable_tables(publication));
+        let generations = tables.iter().map(|table| table.schema.id).collect_vec();
+        let is_current =
+            |receipt: &ReceiptRow| receipt.boot_id == boot_id && receipt.generations == generations;
+        if let Some(receipt) = self.receipt.take().filter(is_current)
+            && (batch.entries.is_empty()
+                || !self.has_later_receipt(&receipt, &Cut::default()).await?)
+        {
             return Ok(receipt);
         }
         tables.iter().for_each(|table| _ = self.session.join_token(&table.creation));
@@ -177,9 +196,56 @@ impl Forwarder {
             boot_id,
             connection_id: rand::random(),
             progress,
-            editable_tables,
+            generations,
             write_count: 0,
         })
+    }
+
+    fn list_writable_tables<'a>(&self, publication: &'a Publication) -> Vec<&'a CatalogTable> {
+        let is_writable = |&(index, _): &(usize, _)| {
+            let is_granted =
+                |kind| publication.find_missing_privilege(&self.principal, index, kind).is_none();
+            WriteKind::ALL.into_iter().any(is_granted)
+        };
+        publication
+            .sources
+            .iter()
+            .enumerate()
+            .filter(is_writable)
+            .map(|(_, table)| &**table)
+            .collect()
+    }
+
+    /// Returns whether the writable tables of `publication` are those for which `receipt` was read.
+    fn has_generations(&self, publication: &Publication, receipt: &ReceiptRow) -> bool {
+        let tables = self.list_writable_tables(publication).into_iter();
+        tables.map(|table| table.schema.id).eq(receipt.generations.iter().copied())
+    }
+
+    /// Returns whether a cut that includes `token` has later entries than `receipt`. Another session reads
+    /// it, so that the commits of the store do not depend on that whole cut.
+    async fn has_later_receipt(&mut self, receipt: &ReceiptRow, token: &Cut) -> SqlResult<bool> {
+        let mut reader = Session::start_internal(self.session.node.clone())?;
+        reader.join_token(token);
+        let stores = reader.read_progress(&[self.store_id], &[receipt.boot_id]).await?;
+        let progress = stores.get(&self.store_id).and_then(|boots| boots.get(&receipt.boot_id));
+        Ok(progress
+            .is_some_and(|progress| progress.applied_sequence > receipt.progress.applied_sequence))
+    }
+
+    /// Fails if the store may have left, and a reachable node has a later receipt than `receipt`. The readable
+    /// cut of a node that was paused can lack that.
+    async fn check_commit_is_not_late(&mut self, receipt: &ReceiptRow) -> SqlResult<()> {
+        if Instant::now() < self.commit_deadline {
+            return Ok(());
+        }
+        let cut = collect_commits(&self.session.node, |_| true, "a batch is late").await?;
+        if self.has_later_receipt(receipt, &cut).await? {
+            let message = "another gateway has applied the batch of the store";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        self.commit_deadline = Instant::now() + LATE_COMMIT_TIME;
+        Ok(())
     }
 
     /// Advances the replicated sequences, and returns the cut of the last batch that this confirms. Fails if a
@@ -218,29 +284,55 @@ impl Forwarder {
             .collect()
     }
 
-    /// Commits the entries of `batch` in order, and returns false if a timeout has left some out.
+    /// Commits the entries of `batch` in order, and returns false if a timeout or a table copy has left some out. A group whose
+    /// writes exceed the memory or the size of a commit is divided.
     async fn commit_batch(
         &mut self,
-        publication: &Arc<Publication>,
+        publication: &mut Arc<Publication>,
         batch: &mut Batch,
         receipt: &mut ReceiptRow,
     ) -> SqlResult<bool> {
         let (entries, deadline) =
             (std::mem::take(&mut batch.entries), Instant::now() + BATCH_TIMEOUT);
         let byte_count = entries.iter().map(|(_, entry)| entry.len()).sum();
-        let groups =
+        let mut groups =
             self.session.node.run_conversion(byte_count, || Ok(group_entries(entries))).await?;
-        let group_count = groups.len();
-        for (index, group) in groups.into_iter().enumerate() {
-            if index > 0 && Instant::now() > deadline {
-                return Ok(false);
+        groups.reverse();
+        while let Some(mut group) = groups.pop() {
+            let is_last = batch.is_last && groups.is_empty();
+            let complete_until = self.response_time.filter(|_| is_last).or(self.complete_until);
+            let error = match self.commit_group(publication, &group, receipt, complete_until).await
+            {
+                Ok(()) if !groups.is_empty() && Instant::now() > deadline => return Ok(false),
+                Ok(()) => continue,
+                Err(error) => error,
+            };
+            self.session.fail_transaction();
+            // A copy has replaced a table. The store resends the rest, and the receipts are read again.
+            if error.state == SqlState::SERIALIZATION_FAILURE {
+                let cached = Some(publication.clone());
+                *publication = Publication::read(&self.session.node, self.store_id, cached).await?;
+                return if self.has_generations(publication, receipt) {
+                    Err(error)
+                } else {
+                    Ok(false)
+                };
             }
-            if batch.is_last && index + 1 == group_count {
-                self.complete_until = self.response_time.or(self.complete_until);
+            match &group.entries[..] {
+                [_, _, ..] if is_size_error(&error) => groups.push(group.split_off_half()),
+                [(sequence, transaction)] if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {
+                    let validator = self.build_validator(publication, &group, receipt);
+                    group.rejections.push(validator.build_rejection(
+                        *sequence,
+                        transaction,
+                        error,
+                        false,
+                    ));
+                    group.entries.clear();
+                }
+                _ => return Err(error),
             }
-            receipt.progress.applied_sequence =
-                group.last_sequence.max(receipt.progress.applied_sequence);
-            self.commit_group(publication, group, receipt).await?;
+            groups.push(group);
         }
         Ok(true)
     }
@@ -267,30 +359,65 @@ impl Forwarder {
         Ok(())
     }
 
+    fn build_validator(
+        &self,
+        publication: &Arc<Publication>,
+        group: &CommitGroup,
+        receipt: &ReceiptRow,
+    ) -> Validator {
+        Validator {
+            principal: self.principal.clone(),
+            store_id: self.store_id,
+            publication: publication.clone(),
+            boot_id: receipt.boot_id,
+            earlier_boots: group.earlier_boots.clone(),
+            replicated_sequence: receipt.progress.replicated_sequence,
+            time_zone: group.time_zone.clone(),
+        }
+    }
+
+    /// Validates `group` against definitions that make its rejections final, and stores those in `publication`.
+    async fn validate_group(
+        &mut self,
+        publication: &mut Arc<Publication>,
+        group: &CommitGroup,
+        receipt: &ReceiptRow,
+    ) -> SqlResult<ValidWrites> {
+        let node = self.session.node.clone();
+        loop {
+            self.session.snapshot.catalog = publication.catalog.clone();
+            let validator = self.build_validator(publication, group, receipt);
+            let writes = validator.validate_entries(&mut self.session, &group.entries).await?;
+            let copy_cut = self.copy_cut.as_deref();
+            if !self.quorum.fetch_definitions(&node, copy_cut, &writes.rejections).await? {
+                return Ok(writes);
+            }
+            *publication =
+                Publication::read(&node, self.store_id, Some(publication.clone())).await?;
+            if Arc::ptr_eq(publication, &validator.publication) {
+                return Ok(writes);
+            }
+            if !self.has_generations(publication, receipt) {
+                let message = "the tables have changed since the receipts of the store were read";
+                return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
+    }
+
+    /// Commits `group` with a receipt that has `complete_until`. After an error, `receipt` is unchanged.
     async fn commit_group(
         &mut self,
-        publication: &Arc<Publication>,
-        group: CommitGroup,
+        publication: &mut Arc<Publication>,
+        group: &CommitGroup,
         receipt: &mut ReceiptRow,
+        complete_until: Option<i64>,
     ) -> SqlResult<()> {
         if let Some(text) = &group.read_cut {
             self.set_read_cut(text.as_deref()).await?;
         }
         self.session.pin_cuts();
-        self.session.snapshot.catalog = publication.catalog.clone();
-        let validator = Validator {
-            principal: self.principal.clone(),
-            store_id: self.store_id,
-            publication: publication.clone(),
-            boot_id: receipt.boot_id,
-            earlier_boots: group.earlier_boots,
-            replicated_sequence: receipt.progress.replicated_sequence,
-        };
-        let ValidWrites { tables, mut rejections } =
-            validator.validate_entries(&mut self.session, &group.entries).await?;
-        let copy_cut = self.copy_cut.as_deref();
-        check_rejections_are_final(&self.session.node, &validator, copy_cut, &rejections).await?;
-        rejections.extend(group.rejections);
+        let ValidWrites { tables, rejections } =
+            self.validate_group(publication, group, receipt).await?;
         for (index, TableWrites { batches, mut operations }) in tables {
             let (table, node) = (&publication.sources[index], &self.session.node);
             let (schema, layout) =
@@ -310,24 +437,33 @@ impl Forwarder {
             let mut body = node.run_conversion(byte_count, build_body).await?;
             // An insert of a store overwrites neither another's row, nor a later correction of its own.
             body.forbid_replacement();
-            self.session.check_write_target(table).await?;
+            // The tills use the published name, so their writes are late for the rename that has vacated it.
+            let mut target = CatalogTable::clone(table);
+            target.last_rename.take_if(|_| publication.is_renamed(index));
+            self.session.check_write_target(&target).await?;
             self.session.buffer_writes(table, body)?;
         }
-        let rejections = rejections.into_iter().map(|rejection| Operation::InsertIfAbsent {
-            row: self.build_rejection_row(receipt.boot_id, rejection),
+        let rejections = rejections.into_iter().chain(group.rejections.clone()).map(|rejection| {
+            Operation::InsertIfAbsent { row: self.build_rejection_row(receipt.boot_id, rejection) }
         });
         self.buffer_operations("store_rejections", rejections.collect())?;
         let receipts = get_store_table(&self.session.node, "receipts")?;
-        let mut operations = Vec::new();
+        let (mut operations, mut next) = (Vec::new(), receipt.clone());
+        next.progress.applied_sequence = group.last_sequence.max(next.progress.applied_sequence);
         // The deletion must have seen the writes of the row, which the read cut of a store lacks.
-        if receipt.write_count >= WRITES_PER_RECEIPT_ROW && group.read_cut.is_none() {
-            operations.push(Operation::Delete { key: self.build_receipt_key(receipt) });
-            (receipt.connection_id, receipt.write_count) = (rand::random(), 0);
+        if next.write_count >= WRITES_PER_RECEIPT_ROW && group.read_cut.is_none() {
+            operations.push(Operation::Delete { key: self.build_receipt_key(&next) });
+            (next.connection_id, next.write_count) = (rand::random(), 0);
         }
-        operations.push(self.build_receipt_operation(&receipts, receipt)?);
+        operations.push(self.build_receipt_operation(&receipts, &next, complete_until)?);
         self.buffer_operations("receipts", operations)?;
-        receipt.write_count += 1;
-        self.session.commit_implicit_transaction().await
+        next.write_count += 1;
+        if !group.entries.is_empty() || !group.rejections.is_empty() {
+            self.check_commit_is_not_late(receipt).await?;
+        }
+        self.session.commit_implicit_transaction().await?;
+        (*receipt, self.complete_until) = (next, complete_until);
+        Ok(())
     }
 
     fn buffer_operations(&mut self, table_name: &str, operations: Vec<Operation>) -> SqlResult<()> {
@@ -352,6 +488,7 @@ impl Forwarder {
         &self,
         table: &CatalogTable,
         receipt: &ReceiptRow,
+        complete_until: Option<i64>,
     ) -> SqlResult<Operation> {
         let key = self.build_receipt_key(receipt);
         let commits = postcard::to_vec(&self.list_unreplicated_commits());
@@ -359,7 +496,7 @@ impl Forwarder {
             Value::Integer(receipt.progress.applied_sequence as i64),
             Value::Integer(receipt.progress.replicated_sequence as i64),
             Value::Bytes(commits.map_err(|error| SqlError::internal(error.to_string()))?),
-            self.complete_until.map_or(Value::Null, Value::Integer),
+            complete_until.map_or(Value::Null, Value::Integer),
         ];
         if receipt.write_count == 0 {
             return Ok(Operation::Insert { row: key.into_iter().chain(values).collect() });

@@ -80,6 +80,8 @@ pub(super) struct Publication {
     pub tables: Vec<PublishedTable>,
     /// The filter of each of `sources`.
     filters: Vec<SqlResult<Arc<Filter>>>,
+    /// The name that the definition has given for each of `sources`.
+    listed_names: Vec<RelationName>,
     /// The stored form from which these derive.
     text: String,
 }
@@ -121,6 +123,7 @@ impl Publication {
         remove_search_path(&mut context);
         let resolve_entries = move || {
             let (mut sources, mut tables, mut filters) = (Vec::new(), Vec::new(), Vec::new());
+            let mut listed_names = Vec::new();
             for entry in PublicationEntry::decode_list(&text)? {
                 let Some(source) = entry.find_source(&catalog) else { continue };
                 let name = entry.get_published_name();
@@ -133,8 +136,9 @@ impl Publication {
                 tables.push(describe_table(&catalog, source, name, filter.as_deref().ok())?);
                 sources.push(source.clone());
                 filters.push(filter);
+                listed_names.push(entry.name);
             }
-            Ok(Self { catalog, sources, tables, filters, text })
+            Ok(Self { catalog, sources, tables, filters, listed_names, text })
         };
         node.run_planning(resolve_entries).await
     }
@@ -148,6 +152,11 @@ impl Publication {
     /// Iterates over the SQL functions of all filters.
     pub fn list_functions(&self) -> impl Iterator<Item = &Arc<CatalogTable>> {
         self.filters.iter().flatten().flat_map(|filter| filter.functions.values())
+    }
+
+    /// Returns whether the table with `index` has been renamed since the definition has listed it.
+    pub fn is_renamed(&self, index: usize) -> bool {
+        self.listed_names[index] != self.sources[index].sql_name
     }
 
     /// Returns the index of the table that stores call `name`.

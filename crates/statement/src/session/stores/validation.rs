@@ -2,7 +2,7 @@
 //!
 //! All transactions of a batch are checked together. If that fails, each half is checked, until the invalid
 //! transactions are isolated. Only an error that a transaction causes rejects it. Any other fails the batch,
-//! which the store then sends again.
+//! which the store then sends again. The caller divides the transactions if they are too large together.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -56,6 +56,7 @@ pub(super) struct TableWrites {
 }
 
 /// A row of `system.store_rejections`.
+#[derive(Clone)]
 pub(super) struct Rejection {
     pub sequence: u64,
     pub error: SqlError,
@@ -73,6 +74,8 @@ pub(super) struct Validator {
     pub earlier_boots: Vec<(BootId, u64)>,
     /// The commit will depend on the replicated entries of the boot up to this sequence.
     pub replicated_sequence: u64,
+    /// The `TimeZone` of the tills, for constraints and defaults.
+    pub time_zone: Option<String>,
 }
 
 /// How the columns of an [`WriteTarget`] map to those of a table.
@@ -93,16 +96,22 @@ impl Validator {
         entries: &[Entry],
     ) -> SqlResult<ValidWrites> {
         let (mut writes, mut groups) = (ValidWrites::default(), vec![entries]);
+        let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         while let Some(group) = groups.pop() {
             match (self.validate_group(session, group, &writes).await, group) {
                 (Ok(ValidWrites { tables, rejections }), _) => {
                     writes.rejections.extend(rejections);
                     for (index, TableWrites { batches, operations }) in tables {
                         let table = writes.tables.entry(index).or_default();
+                        byte_count += batches.iter().map(measure_batch).sum::<usize>();
                         table.batches.extend(batches);
                         table.operations.extend(operations);
                     }
+                    if !groups.is_empty() {
+                        reservation.resize_buffer(&*session.node, byte_count)?;
+                    }
                 }
+                (Err(error), _) if entries.len() > 1 && is_size_error(&error) => return Err(error),
                 (Err(error), _) if !is_caused_by_transaction(&error) => return Err(error),
                 (Err(error), [(sequence, transaction)]) => writes
                     .rejections
@@ -164,12 +173,15 @@ impl Validator {
         let (size, tables): (usize, _) = session.node.run_conversion(byte_count, convert).await?;
         // Stamps enlarge a transaction. One that no commit can hold must not block the later ones.
         session.check_statement_fits_commit(size + size / 8)?;
-        for (index, mut operations) in tables {
+        for (index, operations) in tables {
             let table = &self.publication.sources[index];
-            session.check_operations(&table.schema, &conditions[&index], &operations).await?;
+            let check = async |session: &mut Session| {
+                session.check_operations(&table.schema, &conditions[&index], &operations).await
+            };
+            self.run_in_time_zone(session, check).await?;
             session.check_row_growth(table, &operations).await?;
             let earlier = earlier.tables.get(&index).map_or(&[][..], |table| &table.operations);
-            self.check_edited_rows(session, index, earlier, &mut operations).await?;
+            self.check_edited_rows(session, index, earlier, &operations).await?;
             valid.tables.entry(index).or_default().operations = operations;
         }
         Ok(valid)
@@ -317,13 +329,36 @@ impl Validator {
         reservation.resize_buffer(&*session.node, 4 * byte_count)?;
         let (mut batches, mut batch_bytes) = (Vec::new(), 0);
         for batch in session.node.run_conversion(byte_count, parse_batches).await? {
-            let batch = session.complete_batch(&mapping, batch, 0).await?;
-            batch_bytes += measure_batch(&batch);
-            reservation.resize_buffer(&*session.node, batch_bytes.max(4 * byte_count))?;
+            let complete =
+                async |session: &mut Session| session.complete_batch(&mapping, batch, 0).await;
+            let batch = self.run_in_time_zone(session, complete).await;
+            batch_bytes += batch.as_ref().map_or(0, measure_batch);
+            let size = batch_bytes.max(4 * byte_count);
+            let batch = batch
+                .and_then(|batch| reservation.resize_buffer(&*session.node, size).map(|()| batch));
+            // The defaults of added columns can enlarge the rows so that no later attempt would have the memory.
+            if batch.as_ref().is_err_and(is_size_error) {
+                session.check_statement_fits_commit(batch_bytes)?;
+            }
+            let batch = batch?;
             self.check_filter(session, table_index, &batch).await?;
             batches.push(batch);
         }
         Ok(batches)
+    }
+
+    /// Runs `task` in the time zone of the tills. A store is not trusted, so that must not apply to its filter.
+    async fn run_in_time_zone<T>(
+        &self,
+        session: &mut Session,
+        task: impl AsyncFnOnce(&mut Session) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let Some(zone) = &self.time_zone else { return task(session).await };
+        let settings = session.settings.clone();
+        session.apply_setting("TimeZone", Some(zone), true)?;
+        let result = task(session).await;
+        session.settings = settings;
+        result
     }
 
     /// Checks that all rows of `batch`, which has the columns of the table with `index`, are the store's.
@@ -368,7 +403,7 @@ impl Validator {
         }
     }
 
-    fn build_rejection(
+    pub fn build_rejection(
         &self,
         sequence: u64,
         transaction: &Transaction,
@@ -406,6 +441,11 @@ fn find_dropped_value<'a>(
         })
     })?;
     Some(&target.columns[*column].name)
+}
+
+/// Returns whether fewer transactions may avoid `error`.
+pub(super) fn is_size_error(error: &SqlError) -> bool {
+    [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.state)
 }
 
 /// Returns whether `error` is about a feature, a value, a constraint, a name, a privilege or a limit.
