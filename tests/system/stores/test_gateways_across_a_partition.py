@@ -1,0 +1,61 @@
+"""Two gateways that cannot reach each other take transactions of stores."""
+
+import pytest
+from support.cluster import fetch_rows
+from support.connections import connect_with_token
+from support.shops import REJECTIONS, start_shop
+from support.stores import list_sale_ids, wait_for_rows, wait_until_complete
+
+
+def start_partitioned_shop(start_cluster, start_store, **options):
+    """Return the cluster, its store at the cut-off node n0, connections to both sides, and a till's."""
+    cluster, store, _, till = start_shop(start_cluster, start_store, 3, **options)
+    minority, majority = connect_with_token(cluster, 0), connect_with_token(cluster, 2)
+    wait_until_complete(majority)
+    cluster.partition_nodes(0)
+    wait_for_rows(minority, "SELECT count(*) FROM system.nodes WHERE state = 'down'", [(2,)])
+    return cluster, store, minority, majority, till
+
+
+def heal_partition(cluster, minority, majority):
+    minority.execute("INSERT INTO items VALUES (100, 1)")
+    cluster.heal_partition()
+    wait_for_rows(majority, "SELECT price FROM items WHERE item_id = 100", [(1,)])
+
+
+@pytest.mark.xfail(strict=True, reason="a table with only inserts has no stamps")
+def test_second_copy_restores_no_deleted_sale(start_cluster, start_store):
+    cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
+    till.execute("INSERT INTO sales VALUES (1, 17)")
+    wait_for_rows(minority, "SELECT sale_id FROM sales", [(1,)])
+    minority.execute("DELETE FROM sales")
+    store.set_links(1)
+    store.wait_until_forwarded()
+    heal_partition(cluster, minority, majority)
+    assert list_sale_ids(majority) == []
+
+
+@pytest.mark.xfail(strict=True, reason="a rejection does not know the commit of a cut-off gateway")
+def test_transaction_is_not_both_applied_and_rejected(start_cluster, start_store):
+    cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
+    majority.execute("REVOKE INSERT ON payments FROM store_17")
+    till.execute("INSERT INTO payments VALUES (1, 17, 50)")
+    wait_for_rows(minority, "SELECT sale_id FROM payments", [(1,)])
+    store.set_links(1)
+    store.wait_until_forwarded()
+    heal_partition(cluster, minority, majority)
+    rejections = fetch_rows(majority, REJECTIONS + " WHERE NOT is_applied")
+    assert len(list_sale_ids(majority, "payments")) + len(rejections) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the replay of a deletion has no condition on the owner")
+def test_deletion_does_not_reach_a_concurrent_row_of_another_store(start_cluster, start_store):
+    cluster, store, minority, majority, till = start_partitioned_shop(
+        start_cluster, start_store, grants=["INSERT, DELETE ON sales"]
+    )
+    majority.execute("INSERT INTO sales VALUES (1, 18)")
+    till.execute("INSERT INTO sales VALUES (1, 17); DELETE FROM sales")
+    heal_partition(cluster, minority, majority)
+    store.wait_until_forwarded()
+    wait_until_complete(majority)
+    assert fetch_rows(majority, "SELECT sale_id, store_id FROM sales") == [(1, 18)]
