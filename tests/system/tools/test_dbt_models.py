@@ -110,7 +110,6 @@ def check_incremental_model(start_cluster, project_directory, widens_column):
     assert fetch_value(cluster.connect(), "SELECT count(*) FROM payments") == row_count + 1
 
 
-@pytest.mark.xfail(strict=True, reason="a large write cannot follow DDL of its table")
 def test_dbt_builds_a_large_incremental_model_after_a_column_change(start_cluster, tmp_path):
     check_incremental_model(start_cluster, tmp_path / "project", widens_column=True)
 

@@ -448,7 +448,7 @@ impl Session {
             let rows = self.list_system_rows(*table).await?;
             *provider.batches[0].write().await = vec![build_batch(&table.list_columns(), &rows)?];
         }
-        let mut uncommitted = self.build_overlays(&query.stored_tables).await?;
+        let mut uncommitted = self.build_overlays(query).await?;
         uncommitted.extend(self.build_change_overlays(&query.relations.change_scans).await?);
         Ok(QueryRequest {
             token: self.transaction.cut.as_ref().unwrap_or(&self.token).clone(),
