@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_types::{
-    CommitId, Metadata, MetadataField, MetadataTag, Mutation, SqlResult, TableId, VersionVector,
+    CommitId, Cut, HybridTimestamp, Metadata, MetadataField, MetadataTag, Mutation, SqlResult,
+    TableId, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +46,7 @@ pub(super) struct Staging {
     table: Option<TableId>,
     declaration: CommitId,
     /// The declaration with its dependencies, which include no chunk.
-    cut: VersionVector,
+    cut: Cut,
     adoption: Option<CommitId>,
 }
 
@@ -54,7 +55,7 @@ impl Staging {
         if cut.contains_commit(self.declaration)
             && self.adoption.is_none_or(|adoption| !cut.contains_commit(adoption))
         {
-            cut.meet(&self.cut);
+            cut.meet(&self.cut.vector);
         }
     }
 }
@@ -157,6 +158,11 @@ impl Catalog {
         self.staged_generations.iter().map(|(&generation, &commit)| (generation, commit))
     }
 
+    /// Returns the timestamp of the declaration of `generation`, if it was ever staged.
+    pub fn find_declaration_time(&self, generation: TableId) -> Option<HybridTimestamp> {
+        self.stagings.get(&generation).map(|staging| staging.cut.timestamp)
+    }
+
     /// Returns the commit that has adopted `generation`, unless an earlier release has declared that.
     pub fn find_adoption(&self, generation: TableId) -> Option<CommitId> {
         self.stagings.get(&generation).filter(|staging| staging.table.is_some())?.adoption
@@ -202,7 +208,7 @@ impl Catalog {
                     return;
                 };
                 let table = metadata.get_field().map(|StagedTable(table)| table);
-                let cut = commit.cut.vector.clone();
+                let cut = commit.cut.clone();
                 let staging = Staging { table, declaration, cut, adoption: None };
                 self.stagings.insert(generation, staging.into());
                 self.staged_generations.insert(generation, declaration);

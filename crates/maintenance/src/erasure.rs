@@ -25,6 +25,7 @@ use crate::remote::{
     confirm_expiries, expedite_erasure, fetch_acknowledged_commits, fetch_erasure_needs,
     list_blocked_commits,
 };
+use crate::staging::list_removed_node_sweeps;
 
 /// How long `VACUUM` waits for a commit to become stable, for earlier transactions, and for the log.
 const VACUUM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,9 +89,10 @@ pub async fn erase_deleted_values(
     let replication = &maintenance.replication;
     let deadline = Instant::now() + compute_step_timeout(replication) + TOTAL_TIMEOUT_MARGIN;
     // An erasure copies the expired rows whose purge it precedes, and the disk may have no room for them.
-    let purges = run_purge_jobs(maintenance, list_expiry_purges(replication), VACUUM_TIMEOUT).await;
-    if let Err(error) = purges {
-        tracing::warn!(%error, "cannot purge expired rows before an erasure");
+    let mut jobs = list_expiry_purges(replication);
+    jobs.extend(list_removed_node_sweeps(replication, Duration::ZERO));
+    if let Err(error) = run_purge_jobs(maintenance, jobs, VACUUM_TIMEOUT).await {
+        tracing::warn!(%error, "cannot purge expired or staged rows before an erasure");
     }
     let has_all_deletions = wait_for_acknowledged_commits(replication, &token.vector).await;
     if !is_stable(replication, &token.vector) {

@@ -4,6 +4,9 @@
 //! commit, nothing can adopt the generation. After a crash or a failed commit the node does not know
 //! that, so it first confirms a frontier, which holds the adoption if any member does.
 //!
+//! A node that was removed as dead can still return with the adoption. So its generations stay for a day,
+//! as those of the recycle bin do, unless a `VACUUM` or a full disk discards them.
+//!
 //! A paused or cut-off writer can commit rows after the sweep. The first node then sweeps again.
 
 use std::collections::HashMap;
@@ -21,6 +24,7 @@ use crate::expiry::{compute_round_interval, is_first_node};
 use crate::purge::{PurgeJob, Urgency, run_purge_jobs};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+const REMOVED_NODE_DELAY: Duration = Duration::from_secs(24 * 3600);
 
 /// The generations of this process that have a lease, or whose transactions have not requested a commit.
 #[derive(Default)]
@@ -104,11 +108,17 @@ async fn sweep_abandoned_generations(maintenance: &Maintenance) -> SqlResult<()>
             aborted.extend(has_late_rows.then_some(generation));
         } else if state == Some(StagingState::Aborted) {
             aborted.push(generation);
-        } else if state.is_none()
-            && (owner == own_node || is_first && view.get_layout_state().is_removed(owner))
-        {
-            orphans.push(build_orphan_job(replication.clone(), generation, declaration));
+        } else if state.is_none() && owner == own_node {
+            orphans.push(build_orphan_job(
+                replication.clone(),
+                generation,
+                declaration,
+                Urgency::Due,
+            ));
         }
+    }
+    if is_first {
+        orphans.extend(list_removed_node_sweeps(replication, REMOVED_NODE_DELAY));
     }
     if !aborted.is_empty() {
         commit_sweep(replication, aborted, cut).await?;
@@ -116,14 +126,34 @@ async fn sweep_abandoned_generations(maintenance: &Maintenance) -> SqlResult<()>
     run_purge_jobs(maintenance, orphans, CONFIRMATION_TIMEOUT).await.map(drop)
 }
 
-/// Returns the job that sweeps `generation` unless a confirmed frontier adopts it. It is never forced.
+/// Returns the jobs for the generations of removed nodes. Those that were declared `min_age` ago are due.
+pub fn list_removed_node_sweeps(
+    replication: &Arc<Replication>,
+    min_age: Duration,
+) -> Vec<PurgeJob> {
+    let (catalog, view) = (replication.get_storage().get_catalog(), replication.get_view());
+    let is_orphan = |(generation, declaration): &(TableId, CommitId)| {
+        view.get_layout_state().is_removed(declaration.origin.get_node())
+            && !catalog.is_purged_or_swept(*generation)
+    };
+    let build_job = |(generation, declaration)| {
+        let time = catalog.find_declaration_time(generation).unwrap_or_default();
+        let age = Duration::from_micros(replication.get_cluster_time().0.saturating_sub(time.0));
+        let urgency = if age >= min_age { Urgency::Due } else { Urgency::Optional };
+        build_orphan_job(replication.clone(), generation, declaration, urgency)
+    };
+    catalog.list_staged_generations().filter(is_orphan).map(build_job).collect()
+}
+
+/// Returns the job that sweeps `generation` unless a confirmed frontier adopts it. Only a full disk forces it.
 fn build_orphan_job(
     replication: Arc<Replication>,
     generation: TableId,
     declaration: CommitId,
+    urgency: Urgency,
 ) -> PurgeJob {
     let commits = [(declaration.origin, declaration.sequence)].into_iter().collect();
-    PurgeJob::new(commits, Vec::new(), Urgency::Due, move |frontier| async move {
+    PurgeJob::new(commits, Vec::new(), urgency, move |frontier| async move {
         let storage = replication.get_storage();
         if storage.read_catalog(&frontier.cut.vector)?.is_staged(generation)
             && storage.get_catalog().is_staged(generation)

@@ -1,0 +1,13 @@
+# A returned dead node adopted staged rows that were gone
+
+**Found by.** A review of large writes (by a model). It was a known issue without a test.
+
+**Symptom.** A cut-off node committed a large write, and was removed as dead. When it returned with that commit, the table lacked its rows.
+
+**Cause.** The staged generations of a removed node were swept within seconds.
+
+**Fix.** They stay for a day, like those of the recycle bin. A `VACUUM` or a full disk discards them earlier.
+
+**What remains.** A node that returns after that still adopts an empty generation. Keeping the rows for good would break the time bound of an erasure. Ignoring the adoption would need a replay that depends on a later sweep.
+
+**Test.** `test_large_write_of_a_returned_dead_node_has_its_rows` in `tests/system/writes/test_staged_rows.py`. Its case with `VACUUM` is an expected failure.
