@@ -5,16 +5,19 @@ import time
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.conflicts import count_conflicts_by_kind, count_matching_conflicts, fetch_lost_values
-from support.connections import run_until_visible
+from support.connections import count_visible_rows, run_until_visible
 from support.large_writes import (
     LARGE_ROW_COUNT,
+    MEMORY_MIB,
     NOTE,
     SMALL_ROW_COUNT,
+    connect_client,
     is_refused,
     publish_writes,
     start_clients,
 )
-from support.network_faults import write_backlog
+from support.lost_nodes import remove_dead_nodes
+from support.network_faults import partition_cluster, write_backlog
 from support.node_states import wait_for_down_nodes
 
 
@@ -209,7 +212,6 @@ def test_drop_column_lists_the_values_of_a_concurrent_staged_load(start_cluster,
     assert count_conflicts_by_kind(job) == {"dropped_column": LARGE_ROW_COUNT}
 
 
-@pytest.mark.xfail_cases("delete-large", reason="the deletion counts as having seen the copy")
 @pytest.mark.parametrize("row_count", [LARGE_ROW_COUNT, SMALL_ROW_COUNT], ids=["large", "small"])
 @pytest.mark.parametrize(
     "write, kind",
@@ -234,9 +236,6 @@ def test_lost_update_of_a_large_write_is_listed(start_cluster, row_count, write,
     assert (actual_kind, values["stock"]) == (kind, 777)
 
 
-@pytest.mark.xfail_cases(
-    "after-large", "between-large", "itself-large", reason="a copy ignores earlier reads"
-)
 @pytest.mark.parametrize("row_count", [LARGE_ROW_COUNT, SMALL_ROW_COUNT], ids=["large", "small"])
 @pytest.mark.parametrize(
     "statements",
@@ -311,3 +310,60 @@ def test_large_write_waits_for_a_replica_that_reconciles(start_cluster):
         f"CREATE TABLE sales AS SELECT {NOTE} FROM generate_series(1, {2 * LARGE_ROW_COUNT}) id"
     )
     assert loader.execute(statement).rowcount == 2 * LARGE_ROW_COUNT
+
+
+def commit_at_a_dead_node(start_cluster):
+    """Return a cluster whose node n5 has the only copy of a large write's commit, and was removed as dead."""
+    cluster = start_cluster(node_count=6, memory_mib=MEMORY_MIB)
+    writer, observer = connect_client(cluster, 5), connect_client(cluster, 0)
+    writer.execute(
+        f"BEGIN; CREATE TABLE sales AS SELECT id, {NOTE} AS note FROM generate_series(1, {LARGE_ROW_COUNT}) id"
+    )
+    partition_cluster(cluster, [5], writer, observer)
+    writer.execute("COMMIT")
+    assert remove_dead_nodes(cluster, 0, [5]).returncode == 0
+    return cluster, observer
+
+
+@pytest.mark.xfail_cases("vacuum", reason="docs/known-issues.md")
+@pytest.mark.parametrize("statement", ["SELECT 1", "VACUUM"], ids=["idle", "vacuum"])
+def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, statement):
+    cluster, observer = commit_at_a_dead_node(start_cluster)
+    time.sleep(10)  # Several rounds of sweeps.
+    observer.execute(statement)
+    cluster.heal_partition()
+    wait_until(lambda: fetch_value(observer, "SELECT to_regclass('sales') IS NOT NULL"), 90)
+    assert count_visible_rows(observer, "sales") == LARGE_ROW_COUNT
+
+
+def test_scans_after_a_narrow_update_of_many_rows_read_their_texts(start_cluster):
+    connection = start_cluster(1, memory_mib=MEMORY_MIB).connect()
+    row_count = 200_000
+    connection.execute(
+        "CREATE TABLE sales AS SELECT id, 0 AS stock, 'a' || id AS first, 'b' || id AS second "
+        f"FROM generate_series(1, {row_count}) id"
+    )
+    connection.execute("BEGIN; UPDATE sales SET stock = 1")
+    for query, expected in [
+        ("SELECT sum(stock) FROM sales", row_count),
+        ("SELECT second FROM sales WHERE first = 'a7'", "b7"),
+        ("SELECT count(*) FROM (SELECT DISTINCT * FROM (SELECT first FROM sales) a) b", row_count),
+        (
+            "SELECT id FROM sales WHERE first = (SELECT 'a' || substr(max(second), 2) FROM sales)",
+            99999,
+        ),
+        (
+            "SELECT count(*) FROM sales a WHERE EXISTS (SELECT FROM (VALUES ('b5')) v (x) WHERE x = a.second)",
+            1,
+        ),
+        (
+            "SELECT (SELECT count(*) FROM (VALUES ('b5')) v (x) WHERE x = second) FROM sales WHERE id = 5",
+            1,
+        ),
+        ("SELECT id FROM sales ORDER BY second DESC LIMIT 1", 99999),
+        (
+            "WITH rows AS (TABLE sales) SELECT a.id FROM rows a JOIN rows b USING (id) WHERE b.first = 'a9'",
+            9,
+        ),
+    ]:
+        assert fetch_value(connection, query) == expected, query

@@ -297,6 +297,9 @@ impl Session {
             self.prepare_till_statement(&plan.kind).await?;
         } else if let Some((table, _)) = find_write_target(&plan.kind) {
             self.check_write_target(table).await?;
+            if !self.scope.copies.rewritten_tables.is_empty() {
+                Box::pin(self.check_write_to_copy(&plan.kind)).await?;
+            }
         }
         self.scope.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));

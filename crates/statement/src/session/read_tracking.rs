@@ -57,6 +57,9 @@ impl Session {
             recomputes_values: matches!(plan, PlanKind::Modify(modify) if modify.recomputes_values()),
         });
         self.read_set.start_statement(&self.transaction, target);
+        let storage = self.node.replication.get_storage();
+        self.read_set
+            .record_copied_tables(|id| storage.get_catalog().find_generation_copy(id).is_some());
     }
 
     /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.

@@ -41,6 +41,8 @@ pub(super) struct RewrittenTable {
     pub read_cut: VersionVector,
     /// The committed catalog, if the transaction has also copied the table's definition and views from it.
     source_catalog: Option<Arc<Catalog>>,
+    /// Whether the transaction overwrites its rows, none of which has changed since the client has read it.
+    pub has_checked_reads: bool,
 }
 
 /// The passing of a table's rows from one generation of the open transaction to the next.
@@ -178,6 +180,7 @@ impl Session {
             table,
             read_cut,
             source_catalog,
+            has_checked_reads: false,
         })
     }
 

@@ -106,7 +106,10 @@ impl Session {
         ) {
             return Err(add_source_hint(cause));
         }
-        let rewritten = self.start_table_copy(table, command).await?;
+        let mut rewritten = self.start_table_copy(table, command).await?;
+        if let Some(rewritten) = &mut rewritten {
+            self.check_earlier_reads(rewritten, actions).await?;
+        }
         let [changed_count, max_match_count] = self.fetch_counts(&count_query, arguments).await?;
         if command == "MERGE" && max_match_count > 1 {
             return Err(build_repeated_match_error());

@@ -348,9 +348,7 @@ impl Session {
         self.settings = ScopedSettings::new(self.settings.on_commit.clone());
         if let Some(mutations) = ddl {
             Box::pin(self.publish_ddl(mutations)).await;
-            if !fence.is_some_and(|fence| fence.record_commit()) {
-                Box::pin(self.report_racing_writes(&copies.rewritten_tables)).await;
-            }
+            Box::pin(self.finish_copies(&copies, fence)).await;
         }
         Ok(())
     }

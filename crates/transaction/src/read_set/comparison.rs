@@ -7,8 +7,8 @@ use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult, TableSchema, Value,
-    VersionVector,
+    ColumnDefinition, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult,
+    TableSchema, Value, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
@@ -197,10 +197,21 @@ impl Selections {
         predicate: impl Fn(Option<&Value>, Option<&Value>, i128) -> bool,
     ) -> SqlResult<()> {
         let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
-        let ((old_rows, _old_reservation), (new_rows, _new_reservation)) = futures::try_join!(
+        let ((mut old_rows, _old_reservation), (new_rows, _new_reservation)) = futures::try_join!(
             reader.read_rows(schema, &keys, &cuts[0]),
             reader.read_rows(schema, &keys, &cuts[1]),
         )?;
+        // The cut of a query can hold the staged rows of a copy, but it has shown those of the source.
+        let find_source = |key: &Row| self.find_copied_table(schema, hash_key(key));
+        let indices = keys.iter().positions(|key| applies_own_writes && find_source(key).is_some());
+        let indices = indices.collect_vec();
+        if let Some(source) = indices.first().and_then(|&index| find_source(&keys[index])) {
+            let keys = indices.iter().map(|&index| keys[index].clone()).collect_vec();
+            let (rows, _reservation) = reader.read_rows(source, &keys, &cuts[0]).await?;
+            for (index, row) in indices.into_iter().zip(rows) {
+                old_rows[index] = row.map(|row| convert_copied_row(source, schema, &row));
+            }
+        }
         for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
         {
             let computed = self.writes.computed_assignments.get(&(schema.id, hash_key(&*key)));
@@ -221,4 +232,14 @@ impl Selections {
         values.retain(|(_, columns)| !columns.is_empty());
         Ok(())
     }
+}
+
+/// Returns `row` of `source` with the columns of its copy `target`.
+fn convert_copied_row(source: &TableSchema, target: &TableSchema, row: &Row) -> Row {
+    let convert_value = |column: &ColumnDefinition| {
+        let index =
+            source.find_column_by_id(column.id).or(source.find_column_by_name(&column.name));
+        index.map_or(&column.missing_value, |index| &row[index]).clone()
+    };
+    target.columns.iter().map(convert_value).collect()
 }

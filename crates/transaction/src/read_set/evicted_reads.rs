@@ -71,6 +71,11 @@ impl EvictedReads {
         filter.as_ref().is_none_or(has_bits).then_some(selection)
     }
 
+    /// Returns the merged query of `table`.
+    pub fn find_table_selection(&self, table: TableId) -> Option<&Selection> {
+        self.0.get(&table).map(|read| &read.selection)
+    }
+
     pub fn list_selections(&self) -> impl Iterator<Item = &Selection> {
         self.0.values().map(|read| &read.selection)
     }

@@ -23,7 +23,7 @@ pub use returned_rows::StatementWrite;
 pub(crate) use returned_rows::{Results, ReturnedRowUses};
 use rumordb_catalog::CatalogTable;
 use rumordb_replication::{CommitReceipt, ReadCut};
-use rumordb_types::{CommitId, Cut, Mutation, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{CommitId, Cut, Mutation, SqlResult, TableId, TableSchema, VersionVector};
 pub use scanned_keys::{RowCondition, ScannedKeys};
 pub use selections::Access;
 
@@ -105,6 +105,24 @@ impl ReadSet {
     pub fn start_statement(&mut self, transaction: &Transaction, target: Option<WriteTarget>) {
         self.advance_time();
         self.selections.start_statement(target, transaction.writes.get_mutation_count() > 0);
+    }
+
+    /// Records which of the tables that the session has read, and whose names it now writes, `is_copied`.
+    pub fn record_copied_tables(&mut self, is_copied: impl Fn(TableId) -> bool) {
+        let Selections { replaced_tables, copied_tables, .. } = &mut self.selections;
+        copied_tables
+            .extend(replaced_tables.values().map(|schema| schema.id).filter(|&id| is_copied(id)));
+    }
+
+    /// Returns the commits whose writes to `table` the client has seen, if a query has returned rows of it.
+    pub fn find_oldest_cut(&mut self, table: TableId) -> Option<VersionVector> {
+        self.selections.writes.record_commit_id(self.last_commit);
+        self.selections.find_oldest_cut(table)
+    }
+
+    /// Forgets the queries of `table`.
+    pub fn clear_table_reads(&mut self, table: TableId) {
+        self.selections.remove_table(table);
     }
 
     /// Returns whether the current statement writes, so that its queries return no rows to the client.

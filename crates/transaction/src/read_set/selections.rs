@@ -63,10 +63,12 @@ pub(super) struct Selections {
     pub earlier_rows: HashMap<RowId, Selection>,
     pub evicted_reads: EvictedReads,
     run_start_time: Duration,
-    /// The table that each name stood for in those queries. `TRUNCATE` and a swap give it another.
-    selected_tables: HashMap<String, TableId>,
+    /// The last two tables that each name stood for in those queries. `TRUNCATE`, a swap and a copy give it another.
+    selected_tables: HashMap<String, Vec<Arc<TableSchema>>>,
     /// For each table that the open transaction writes, the one that its name stood for.
-    replaced_tables: HashMap<TableId, TableId>,
+    pub replaced_tables: HashMap<TableId, Arc<TableSchema>>,
+    /// Those of the former tables that a copy has replaced.
+    pub copied_tables: HashSet<TableId>,
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
     pub deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
@@ -135,15 +137,15 @@ impl Selections {
             self.has_writing_scan = false;
             self.recomputed_tables.clear();
             self.replaced_tables.clear();
+            self.copied_tables.clear();
         }
         self.is_statement_writing = target.is_some();
         if let Some(WriteTarget { table, recomputes_values }) = target {
             self.trailing_rows.clear();
             *self.recomputed_tables.entry(table.schema.id).or_insert(true) &= recomputes_values;
-            if let Some(&selected) = self.selected_tables.get(&table.name)
-                && selected != table.schema.id
-            {
-                self.replaced_tables.insert(table.schema.id, selected);
+            let mut schemas = self.selected_tables.get(&table.name).into_iter().flatten();
+            if let Some(selected) = schemas.rfind(|schema| schema.id != table.schema.id) {
+                self.replaced_tables.insert(table.schema.id, selected.clone());
             }
         }
     }
@@ -236,16 +238,49 @@ impl Selections {
     }
 
     pub fn record_table_name(&mut self, table: &CatalogTable) {
-        if self.is_statement_writing
-            || self.selected_tables.get(&table.name) == Some(&table.schema.id)
-        {
+        let last = self.selected_tables.get(&table.name).and_then(|schemas| schemas.last());
+        if self.is_statement_writing || last.is_some_and(|last| last.id == table.schema.id) {
             return;
         }
         if self.selected_tables.len() >= 2 * MAX_SELECTION_COUNT {
-            self.selected_tables
-                .retain(|_, id| self.selections.keys().any(|(table, _)| table == id));
+            let is_selected =
+                |schema: &Arc<TableSchema>| self.selections.keys().any(|(id, _)| *id == schema.id);
+            self.selected_tables.retain(|_, schemas| schemas.iter().any(is_selected));
         }
-        self.selected_tables.insert(table.name.clone(), table.schema.id);
+        let schemas = self.selected_tables.entry(table.name.clone()).or_default();
+        schemas.push(table.schema.clone());
+        schemas.drain(..schemas.len().saturating_sub(2));
+    }
+
+    /// Returns the commits that all queries with rows of `table` have read, and the session's next ones.
+    pub fn find_oldest_cut(&self, table: TableId) -> Option<VersionVector> {
+        let latest =
+            self.selections.iter().filter(|(key, found)| key.0 == table && !found.is_aggregated);
+        let earlier = self.earlier_rows.iter().filter(|(row, _)| row.0 == table);
+        let scans = self.keyed_scans.iter().filter(|scan| scan.0 == table);
+        let mut selections = (latest.map(|entry| entry.1).chain(earlier.map(|entry| entry.1)))
+            .chain(scans.map(|scan| &scan.2))
+            .chain(self.evicted_reads.find_table_selection(table));
+        let mut cut = VersionVector::clone(&selections.next()?.cut);
+        selections.for_each(|selection| cut.meet(&selection.cut));
+        Some(self.writes.extend_cut(cut))
+    }
+
+    /// Returns the table in which the session has selected the row of `schema` with `key_hash`, if
+    /// `schema` is a copy of that.
+    pub fn find_copied_table(
+        &self,
+        schema: &TableSchema,
+        key_hash: u64,
+    ) -> Option<&Arc<TableSchema>> {
+        let source = self.replaced_tables.get(&schema.id)?;
+        let list_key_names = |schema: &TableSchema| {
+            schema.primary_key.iter().map(|&index| schema.columns[index].name.clone()).collect_vec()
+        };
+        (self.copied_tables.contains(&source.id)
+            && self.find_latest_selection((schema.id, key_hash)).is_none()
+            && list_key_names(source) == list_key_names(schema))
+        .then_some(source)
     }
 
     /// Records the rows that `mutations` insert, and that a query by key has returned since. `cut` is
@@ -387,7 +422,7 @@ impl Selections {
         })
     }
 
-    fn remove_table(&mut self, table: TableId) {
+    pub fn remove_table(&mut self, table: TableId) {
         self.selections.retain(|&(selected, _), _| selected != table);
         self.earlier_rows.retain(|&(selected, _), _| selected != table);
         self.keyed_scans.retain(|&(selected, ..)| selected != table);
@@ -566,7 +601,7 @@ impl Selections {
         let (table, key_hash) = identify_row(schema, operation);
         let find_latest = |table| self.find_latest_selection((table, key_hash));
         let latest =
-            find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?))?;
+            find_latest(table).or_else(|| find_latest(self.replaced_tables.get(&table)?.id))?;
         let has_deferred_query = [Some(key_hash), None]
             .iter()
             .any(|&key| self.deferred_keys.contains(&(table, key)))
