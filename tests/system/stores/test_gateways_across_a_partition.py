@@ -54,8 +54,9 @@ def test_deletion_does_not_reach_a_concurrent_row_of_another_store(start_cluster
         start_cluster, start_store, grants=["INSERT, DELETE ON sales"]
     )
     majority.execute("INSERT INTO sales VALUES (1, 18)")
-    till.execute("INSERT INTO sales VALUES (1, 17); DELETE FROM sales")
+    till.execute("INSERT INTO sales VALUES (1, 17), (2, 17); DELETE FROM sales WHERE sale_id = 1")
+    wait_for_rows(minority, "SELECT sale_id FROM sales", [(2,)])
     heal_partition(cluster, minority, majority)
     store.wait_until_forwarded()
     wait_until_complete(majority)
-    assert fetch_rows(majority, "SELECT sale_id, store_id FROM sales") == [(1, 18)]
+    assert fetch_rows(majority, "SELECT store_id FROM sales WHERE sale_id = 1") == [(18,)]
