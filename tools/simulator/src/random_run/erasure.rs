@@ -182,10 +182,12 @@ impl Run {
                 });
                 let is_shown = shown_values.contains(&Value::Integer(*index as i64));
                 assert!(is_shown || is_seen, "the value {index} is lost silently");
-                if writes
-                    .iter()
-                    .any(|later| is_deletion(later) && later.1.vector.contains_commit(commit))
-                {
+                // A void commit may have hidden the value from a deletion, which then lists it as a conflict.
+                let has_read_value = |Cut { vector, .. }: &Cut| {
+                    vector.contains_commit(commit)
+                        && self.cluster.seals.select_valid_commits(vector) == *vector
+                };
+                if writes.iter().any(|later| is_deletion(later) && has_read_value(&later.1)) {
                     assert!(!is_shown, "the deleted value {index} is still shown");
                     erased_count += 1;
                 }
