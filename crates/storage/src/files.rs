@@ -16,10 +16,14 @@ use rumordb_types::{SqlError, SqlResult};
 use serde::{Deserialize, Serialize};
 
 use crate::commit_cache::CommitCache;
+use crate::encoding::{decode_value, encode_value};
+use crate::parity::Parity;
 use crate::storage::StorageOptions;
 
 const DIRECTORY: &str = "storage";
 const MANIFEST_PATH: &str = "storage/manifest";
+/// The parity of the manifest. It is read only once the directory has been set aside.
+const PARITY_PATH: &str = "storage/ecc";
 
 /// Holds a numbered copy of the data directory for each replica or directory that was set aside.
 const DAMAGED_DIRECTORY: &str = "damaged";
@@ -200,14 +204,37 @@ impl FileStore {
     }
 
     pub fn read_manifest(&self) -> SqlResult<Option<Vec<u8>>> {
-        match self.file_system.read_file(&self.root.join(MANIFEST_PATH)) {
+        self.read_optional_file(MANIFEST_PATH)
+    }
+
+    /// Returns the manifest with its damaged block restored, if that is possible.
+    pub fn read_repaired_manifest(&self) -> Option<Vec<u8>> {
+        let encoded = self.read_optional_file(PARITY_PATH).ok()??;
+        let parity: Parity = decode_value(&encoded, "the parity of the manifest").ok()?;
+        parity.repair_contents(self.read_manifest().ok()?.unwrap_or_default())
+    }
+
+    fn read_optional_file(&self, path: &str) -> SqlResult<Option<Vec<u8>>> {
+        match self.file_system.read_file(&self.root.join(path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => Ok(Some(result?)),
         }
     }
 
+    /// Also writes the parity. The old one goes first, because it can reveal erased values.
     pub fn replace_manifest(&self, contents: &[u8]) -> SqlResult<()> {
-        Ok(self.file_system.replace_file(Path::new(MANIFEST_PATH), contents)?)
+        let parity_path = Path::new(PARITY_PATH);
+        match self.file_system.remove_file(parity_path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            _ => self.sync_directory()?,
+        }
+        self.file_system.replace_file(Path::new(MANIFEST_PATH), contents)?;
+        if let Err(error) =
+            self.file_system.replace_file(parity_path, &encode_value(&Parity::compute(contents)))
+        {
+            tracing::warn!(%error, "cannot write the parity of the manifest");
+        }
+        Ok(())
     }
 
     /// Moves all files to a new directory below [`DAMAGED_DIRECTORY`], and returns that.

@@ -47,6 +47,7 @@ mod merge_policy;
 mod node_catalog;
 mod operation;
 mod parallel;
+mod parity;
 mod partitions;
 mod recovery;
 mod repair;

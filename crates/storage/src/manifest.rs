@@ -89,7 +89,16 @@ impl Manifest {
 
     /// Returns the stored manifest, or None if the directory is new.
     pub fn read_from(files: &FileStore) -> SqlResult<Option<Self>> {
-        let Some(contents) = files.read_manifest()? else { return Ok(None) };
+        files.read_manifest()?.map(|contents| Self::decode_contents(&contents)).transpose()
+    }
+
+    /// Returns the stored manifest, if it is intact or its parity repairs it.
+    pub fn read_with_repair(files: &FileStore) -> Option<Self> {
+        let read_repaired = || Self::decode_contents(&files.read_repaired_manifest()?).ok();
+        Self::read_from(files).ok().flatten().or_else(read_repaired)
+    }
+
+    fn decode_contents(contents: &[u8]) -> SqlResult<Self> {
         let Some(&[version @ b'1'..=b'9', b'\n', ref encoded @ ..]) =
             contents.strip_prefix(FORMAT_NAME)
         else {
@@ -118,7 +127,7 @@ impl Manifest {
                 && !table.applied_expiries.is_empty()
                 && !table.reclamation.erased_commits.is_empty();
         }
-        Ok(Some(manifest))
+        Ok(manifest)
     }
 
     pub fn write_to(&self, files: &FileStore) -> SqlResult<()> {

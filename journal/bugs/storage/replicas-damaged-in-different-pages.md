@@ -23,9 +23,9 @@ The new segment must also have the stored digest of the old one, if that has any
 last set aside, with their logs, outside the ranges of sequences that the manifest records for the unreadable segments (`storage/src/recovery/salvage.rs`). Until the refill
 ends, those files stay open, and their recent rows in memory.
 
-**Still open.** A replica with a damaged commit index cannot name its operations, and one with a damaged manifest supplies nothing. A commit stays missing if it is in the range of
+**Still open.** A replica with a damaged commit index cannot name its operations. A commit stays missing if it is in the range of
 a segment with a damaged footer at all three replicas.
 
 **Tests.** `test_replicas_that_are_damaged_in_different_pages_are_combined`, `storage/test_damage.py`, and `repair.rs` of the storage tests.
 
-`test_replicas_with_damaged_manifests_are_combined` is an expected failure.
+[A later fix](damaged-manifests-of-all-replicas.md) covers damaged manifests.

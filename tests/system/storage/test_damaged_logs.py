@@ -94,3 +94,11 @@ def test_damaged_commit_logs_hide_no_replicated_rows(start_cluster):
 
 def test_damaged_commit_logs_hide_no_replicated_rows_control(start_cluster):
     check_damaged_commit_logs_hide_no_rows(start_cluster(), [0])
+
+
+def test_two_replicas_with_damaged_logs_repair_each_other(start_cluster):
+    check_damaged_logs_are_combined(start_cluster(), {0: 0.3, 1: 0.6}, stopped_indexes=[2])
+
+
+def test_damaged_commit_log_of_a_single_node_hides_no_stored_rows(start_cluster):
+    check_damaged_commit_logs_hide_no_rows(start_cluster(node_count=1), [0])

@@ -51,7 +51,7 @@ impl Storage {
         &self,
         files: &FileStore,
     ) -> SqlResult<BTreeMap<PartitionId, SalvagedReplica>> {
-        let manifest = Manifest::read_from(files).ok().flatten();
+        let manifest = Manifest::read_with_repair(files);
         let manifest_number = manifest.as_ref().map_or(0, |manifest| manifest.file_number);
         let logs = select_later_logs(files.list_files()?, manifest_number).collect_vec();
         let build_empty_replica =

@@ -308,3 +308,40 @@ fn the_loss_of_all_commit_logs_voids_no_replicated_commit() {
     cluster.run_for(60 * SECOND);
     assert!(cluster.seals.is_empty());
 }
+
+/// Each node has its damage at another offset. A segment here has one page for each column, so one copy stays intact.
+#[test]
+fn damage_to_each_kind_of_file_on_each_subset_of_the_replicas_loses_no_commit() {
+    let kinds = [
+        ("storage", "manifest"),
+        ("storage", "ecc"),
+        ("storage", ".log"),
+        ("storage", ".segment"),
+        ("log/live", ".log"),
+        ("", "checkpoint"),
+        ("", "clock"),
+    ];
+    for (directory, suffix) in kinds {
+        for subset in 1..8 - u64::from(suffix == ".segment") {
+            let (mut cluster, mut history) = start_with_files(3, 20 * SECOND);
+            for _ in 0..3 {
+                history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+                cluster.run_for(400 * MILLISECOND);
+            }
+            cluster.run_for(2 * SECOND);
+            cluster.list_nodes().into_iter().for_each(|node| cluster.kill_process(node));
+            for index in (0..3).filter(|index| subset >> index & 1 == 1) {
+                let node = cluster.get_node(NodeId(index));
+                let names = node.disk.list_directory(Path::new(directory)).unwrap().into_iter();
+                let names = names.filter(|name| name.ends_with(suffix));
+                let paths = names.map(|name| Path::new(directory).join(name));
+                let path = paths.max_by_key(|path| node.get_file_length(path)).expect(suffix);
+                let offset = node.get_file_length(&path) * (1 + 2 * u64::from(index)) / 8;
+                node.damage_file(&path, Damage::InvertByte(offset));
+            }
+            println!("damaging {directory}/*{suffix} of the nodes {subset:03b}");
+            history.check_convergence(&mut cluster);
+            assert!(cluster.seals.is_empty());
+        }
+    }
+}
