@@ -10,8 +10,6 @@
 
 **Cost.** Meanwhile the node runs only those tasks of its own queries that no other can.
 
-**Still open, not tried.** A scan that starts in those 2 s fails, and so does one that meets a damaged page of the local copy.
+[A later fix](replicated-table-at-a-failing-disk.md) covers a scan that starts in those 2 s, and one that meets a damaged page of the local copy.
 
 **Test.** `test_node_with_a_hung_disk_scans_a_replicated_table` in `storage/test_hung_disks.py`.
-The open cases are `test_scan_at_a_node_with_a_hung_disk_uses_another_replica` and `test_scan_of_a_damaged_page_continues_at_another_replica` in
-`storage/test_hung_disks.py`.

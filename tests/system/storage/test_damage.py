@@ -178,7 +178,6 @@ def test_writes_of_an_irreparable_row_fail_only_its_reads(start_cluster, column_
     assert fetch_rows(reader, "SELECT sum(id) FROM sales") == [(5,)]
 
 
-@pytest.mark.xfail_cases("replicated", reason="docs/known-issues.md")
 @DISTRIBUTIONS
 def test_scan_of_a_damaged_page_continues_at_another_replica(start_cluster, distribution):
     cluster, generator = start_cluster(memory_mib=256), random.Random(1)
@@ -259,9 +258,10 @@ def test_replicas_that_are_damaged_in_different_pages_are_combined(start_cluster
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
-def test_replicas_with_damaged_manifests_are_combined(start_cluster):
-    """Each copy of a manifest has a flipped bit at another offset, and all other files are intact."""
+@pytest.mark.xfail_cases("without_parity", reason="docs/known-issues.md")
+@pytest.mark.parametrize("has_parity", [True, False], ids=["one_block", "without_parity"])
+def test_replicas_with_damaged_manifests_are_combined(start_cluster, has_parity):
+    """Each copy of a manifest has a flipped bit at another offset. A lost parity acts like a second damaged block."""
     cluster = start_cluster(memory_mib=256)
     cluster.run_statements("CREATE TABLE files (payload bytea)")
     for _ in range(3):
@@ -275,6 +275,8 @@ def test_replicas_with_damaged_manifests_are_combined(start_cluster):
         contents = bytearray(path.read_bytes())
         contents[len(contents) * (index + 1) // 4] ^= 1
         path.write_bytes(contents)
+        if not has_parity:
+            path.with_name("ecc").unlink()
     cluster.start_nodes(timeout_seconds=20)
     reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM files"
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(4,)], 15) == [(4,)]

@@ -41,7 +41,6 @@ def test_rows_expire_while_a_commit_waits_for_a_hung_disk(
         wait_until(lambda: fetch_value(writer, "SELECT count(*) FROM events") == 0, 55)
 
 
-@pytest.mark.xfail_cases("replicated", reason="docs/known-issues.md")
 @needs_loop_devices
 @DISTRIBUTIONS
 def test_scan_at_a_node_with_a_hung_disk_uses_another_replica(

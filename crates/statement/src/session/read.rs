@@ -165,11 +165,17 @@ impl Session {
             let mut batches = Box::pin(output.stream.map_err(convert_error).peekable());
             if output.cut.is_some() || bound.conflict_table.is_some() {
                 // A cut that cannot be read must not enter the token, or later queries fail too.
-                // A statement that lacks memory may start again if the client has no row yet.
+                // A statement that lacks memory or meets damage may start again if the client has no row yet.
                 let first_batch =
                     registration.run_step(async { Ok(batches.as_mut().peek().await) }).await?;
                 if let Some(Err(error)) = first_batch
-                    && [SqlState::DATA_UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.state)
+                    && [
+                        SqlState::DATA_UNAVAILABLE,
+                        SqlState::OUT_OF_MEMORY,
+                        SqlState::DATA_CORRUPTED,
+                        SqlState::IO_ERROR,
+                    ]
+                    .contains(&error.state)
                 {
                     return Err(error.clone());
                 }

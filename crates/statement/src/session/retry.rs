@@ -1,7 +1,8 @@
 //! Decides by the [`RetryReason`] of an error whether a statement starts again, and prepares that.
 //!
 //! For an outdated plan or an unknown name it looks for a newer catalog (`catalog`). For a lack of
-//! memory it cancels abandoned queries. For discarded rows it moves to a newer cut.
+//! memory it cancels abandoned queries. For discarded rows it moves to a newer cut. For a failure of its own
+//! disk it moves the scans of replicated tables, which the coordinator otherwise runs itself, to other nodes.
 //!
 //! A node that reconciles reads its own last frontier. The other nodes may meanwhile have released an
 //! expiry or an erasure, or discarded a truncated table, and then refuse each earlier cut. If the
@@ -21,6 +22,8 @@ const MAX_RETRY_COUNT: u32 = 20;
 /// The next attempt of a large write must find a failed node down, to give it no task.
 const WRITE_RESTART_DELAY: Duration = Duration::from_secs(2);
 const MAX_WRITE_RESTART_COUNT: u32 = 3;
+/// An attempt at other replicas needs this long before the deadline of its statement.
+const FAILOVER_TIME: Duration = Duration::from_secs(1);
 /// The SQLSTATEs with which a valid statement can fail once a column is added, or its name has another
 /// type: ambiguous names, mismatched types and column counts, ungrouped columns and invalid literals.
 const DEFINITION_ERRORS: [&[u8; 5]; 11] = [
@@ -104,8 +107,23 @@ impl Session {
             Some(RetryReason::DiscardedRows | RetryReason::DiscardedTable) => {
                 self.advance_cut(retry).await
             }
+            None if matches!(plan.kind, PlanKind::Query(..)) && self.may_be_disk_failure(error) => {
+                !std::mem::replace(&mut self.snapshot.avoids_own_node, true)
+            }
             Some(RetryReason::InterruptedWrite | RetryReason::LargeWrite) | None => false,
         })
+    }
+
+    /// Returns whether the disk of this node can have caused `error`, and another attempt can end in time.
+    fn may_be_disk_failure(&self, error: &SqlError) -> bool {
+        match error.state {
+            SqlState::DATA_CORRUPTED | SqlState::IO_ERROR => true,
+            SqlState::DATA_UNAVAILABLE => {
+                self.node.replication.get_view().is_disk_hung
+                    && self.snapshot.deadline.limit_timeout(FAILOVER_TIME) == FAILOVER_TIME
+            }
+            _ => false,
+        }
     }
 
     /// Prepares the next attempt of a large write that has failed with `error`.

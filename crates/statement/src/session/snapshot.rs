@@ -26,6 +26,8 @@ pub(super) struct Snapshot {
     pub deadline: ReadDeadline,
     /// Whether the statement has checked that no regressed commit has a row of its missing keys.
     pub has_checked_regressed_rows: bool,
+    /// Whether the disk of this node has failed an attempt, so that the next one reads other replicas.
+    pub avoids_own_node: bool,
 }
 
 /// Where a statement next looks for an unknown name. It tries each source once, because continual
@@ -57,6 +59,7 @@ impl Session {
             catalog_source: CatalogSource::Local,
             deadline: ReadDeadline::new(Instant::now()),
             has_checked_regressed_rows: false,
+            avoids_own_node: false,
         };
         self.client_writes.has_fetched_in_statement = false;
     }

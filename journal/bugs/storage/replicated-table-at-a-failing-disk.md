@@ -1,0 +1,13 @@
+# A scan of a replicated table did not move to another node
+
+**Found by.** An earlier independent test of disk faults (by a model).
+
+**Symptom.** A query of a `DISTRIBUTED REPLICATED` table failed with `XX001` on a damaged page of its coordinator, and with `58R01` if that node's disk had just begun to hang.
+
+**Cause.** The coordinator scans such a table in its own last stage, which no other node can run.
+
+**Fix.** After either error, the query is planned once more with its node avoided. The planner then gives the scan a task, as it does at a node with a backlog. Giving every such scan a task would have slowed all small queries.
+
+**What remains.** A query that has already returned rows, and the scan inside a write, still fail.
+
+**Test.** `test_scan_of_a_damaged_page_continues_at_another_replica`, `test_scan_at_a_node_with_a_hung_disk_uses_another_replica`.
