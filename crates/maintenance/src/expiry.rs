@@ -76,7 +76,7 @@ pub async fn run_expiry_rounds(maintenance: Arc<Maintenance>) {
     replication.get_storage().set_confirmed_ddl(VersionVector::default());
     let (mut ddl_holds, mut expiry_holds) = (CutHolds::default(), CutHolds::default());
     loop {
-        let node_count = replication.list_node_states().len();
+        let node_count = replication.get_view().count_voting_nodes();
         let (storage, interval) = (replication.get_storage(), compute_round_interval(node_count));
         tokio::time::sleep(interval).await;
         let cut = replication.get_stable_cut();

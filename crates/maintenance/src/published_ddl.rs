@@ -68,7 +68,7 @@ pub async fn run_fetch_rounds(maintenance: Arc<Maintenance>) {
     for round_index in 0.. {
         let (view, start_time) = (replication.get_view(), Instant::now());
         let mut missing = VersionVector::default();
-        if view.has_backlog() || !view.is_ready() {
+        if view.has_backlog() || !view.is_ready() || !maintenance.has_initial_ddl() {
             let commits =
                 replication.get_storage().list_missing_commits(&view.build_newest_cut().vector);
             let is_new =

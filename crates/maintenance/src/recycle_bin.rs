@@ -3,7 +3,7 @@
 //! One replica of each partition first copies the conflicts that the purge would remove, in as many
 //! commits as they need. The purge depends on those commits, so no cut lacks a conflict.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_catalog::{Catalog, RetiredGeneration, build_generation_purge};
+use rumordb_replication::Replication;
 use rumordb_replication::service::{convert_join_error, get_node_name};
-use rumordb_replication::{NodeState, Replication};
 use rumordb_storage::{ConflictFilter, TimeReport, build_forced_purge_conflicts};
 use rumordb_types::{
     Clock, Cut, PartitionId, SqlError, SqlResult, SqlState, SystemClock, TableId, VersionVector,
@@ -70,7 +70,7 @@ pub async fn list_purge_jobs(maintenance: &Arc<Maintenance>) -> Vec<PurgeJob> {
         || catalog.list_retired_generations().any(|retired| is_due(retired, now))
     {
         let reports = fetch_time_reports(replication, Vec::new()).await;
-        let node_count = replication.list_node_states().len();
+        let node_count = replication.get_view().count_voting_nodes();
         let majority_time = TimeReport::find_majority_time(&reports, node_count);
         majority_time.inspect(|&time| removal_times.record_generations(&catalog, time));
         now = majority_time.unwrap_or(0);
@@ -94,15 +94,8 @@ pub async fn purge_generations(
     urgency: Urgency,
 ) -> (Cut, SqlResult<()>) {
     let (replication, token) = (&maintenance.replication, Arc::default());
-    let states = replication.list_node_states().into_iter();
-    let down_nodes: BTreeSet<_> =
-        states.filter(|(_, state)| *state == NodeState::Down).map(|(id, _)| id).collect();
-    let result = if urgency == Urgency::Due && !down_nodes.is_empty() {
-        Ok(down_nodes)
-    } else {
-        let jobs = build_jobs(maintenance, generations.clone(), urgency, &token);
-        run_purge_jobs(maintenance, jobs, STATEMENT_TIMEOUT).await
-    };
+    let jobs = build_jobs(maintenance, generations.clone(), urgency, &token);
+    let result = run_purge_jobs(maintenance, jobs, STATEMENT_TIMEOUT).await;
     let result = result.and_then(|blocking_nodes| {
         let catalog = replication.get_storage().get_catalog();
         if blocking_nodes.is_empty()

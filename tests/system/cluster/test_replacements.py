@@ -16,6 +16,7 @@ from support.cluster import (
     fetch_rows,
     fetch_value,
     run_admin_at_node,
+    wait_until,
 )
 from support.connections import get_sqlstate
 from support.large_writes import connect_client
@@ -206,3 +207,16 @@ def test_standby_replicas_keep_partial_aggregates_after_growth(start_cluster):
 
 def test_standby_replicas_keep_partial_aggregates_after_growth_control(start_cluster):
     check_standby_aggregates(start_cluster, is_grown=False)
+
+
+def test_rows_expire_beside_as_many_unstarted_nodes(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE events (id int PRIMARY KEY, created_at timestamptz NOT NULL)"
+        " WITH (retention_column = created_at, retention_period = '10 seconds')"
+    )
+    run_admin_at_node(cluster, "add-node", "--count", 3)
+    connection = connect_client(cluster, 0)
+    wait_for_down_count(connection, 3)
+    connection.execute("INSERT INTO events VALUES (1, now())")
+    wait_until(lambda: fetch_value(connection, "SELECT count(*) FROM events") == 0, 60)

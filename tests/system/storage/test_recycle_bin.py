@@ -277,7 +277,6 @@ def test_full_disk_purges_the_bin(start_cluster_with_small_disks, is_node_down):
     wait_until(lambda: [kind for kind, _ in fetch_lost_values(connection)] == expected_kinds)
 
 
-@pytest.mark.xfail(reason="no purge is pending once VACUUM has returned", strict=True)
 def test_node_that_has_blocked_a_vacuum_is_named(start_cluster):
     cluster = start_cluster(memory_mib=256)
     cluster.run_statements("CREATE TABLE notes (id int)", "INSERT INTO notes VALUES (1)")

@@ -143,7 +143,7 @@ async fn fetch_all_commits(
     let is_complete =
         reachable_nodes.clone().all(|(node, _)| acknowledged.answering_nodes.contains(node))
             && has_layout_majority(replication, reachable_nodes.map(|(node, _)| *node))
-            && acknowledged.current_disk_count > node_states.len() / 2;
+            && acknowledged.current_disk_count > replication.get_view().count_voting_nodes() / 2;
     is_complete.then_some(acknowledged)
 }
 

@@ -499,6 +499,13 @@ impl View {
         self.states.is_up(node) && self.newest.lagging.contains(node)
     }
 
+    /// Counts the members, except the joining ones that are down. Those may never have started.
+    pub fn count_voting_nodes(&self) -> usize {
+        let is_absent =
+            |&node: &NodeId| self.states.down.contains(node) && self.topology.is_joining(node);
+        self.topology.list_nodes().filter(|node| !is_absent(node)).count()
+    }
+
     /// Returns whether `node` is up, and holds the stable frontier.
     pub fn holds_stable_cut(&self, node: NodeId) -> bool {
         self.states.is_up(node) && !self.stable.1.lagging.contains(node)
