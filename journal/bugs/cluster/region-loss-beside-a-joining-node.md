@@ -12,3 +12,6 @@ so the new commits followed a gap that only this region could fill.
 **Cost.** While the only other member of its region is joining or leaving, a node sends each batch to other regions twice.
 
 **Test.** `test_write_survives_its_region_while_nodes_join`, and the simulator's seeds from 10000000000 on.
+
+**The generator.** Of the 42 seeds that CI runs, 2 fail without this fix, 4 without [that of the release](near-mirror-releases-regional-commits.md), and 1 without [the later copies](missing-remote-copies-were-never-made.md).
+The seeds 10007700100 to 10007700249 pass, and so do 20 from each of 7700100, 1007700100, 2507700100, 3007700100, 4007700100 and 9007700100.
