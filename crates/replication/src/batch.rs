@@ -217,19 +217,22 @@ impl PreparedCommit {
         self.token.vector.advance_origin(end.origin, end.sequence);
     }
 
-    /// Removes the void commits from the token, and returns one of them. The commit still counts as having
+    /// Removes the void commits from the token, and returns them. The commit still counts as having
     /// seen them, because they can have hidden the values that it overwrites. A store names its own read cut.
-    pub(crate) fn remove_void_dependencies(&mut self, seals: &Seals) -> Option<CommitId> {
+    pub(crate) fn remove_void_dependencies(&mut self, seals: &Seals) -> Vec<CommitId> {
         let token = &mut self.token.vector;
         let get_last_commit =
             |(origin, _)| CommitId { origin, sequence: token.get_sequence(origin) };
-        for commit in seals.iter().map(get_last_commit).filter(|&commit| seals.is_void(commit)) {
+        let mut void_commits = Vec::from_iter(seals.iter().map(get_last_commit));
+        void_commits.retain(|&commit| seals.is_void(commit));
+        for commit in &void_commits {
             if !self.metadata.contains_field::<ExclusiveTable>() {
                 let read_cut = self.read_cut.get_or_insert_with(|| token.clone());
                 read_cut.advance_origin(commit.origin, commit.sequence);
             }
         }
-        seals.remove_void_commits(token)
+        seals.remove_void_commits(token);
+        void_commits
     }
 
     pub(crate) fn is_catalog_change(&self) -> bool {

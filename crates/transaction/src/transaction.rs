@@ -20,6 +20,7 @@ pub struct Transaction {
     pub validator: CommitValidator,
     pub(crate) returned_row_uses: ReturnedRowUses,
     checked_inserts: CheckedInserts,
+    unread_tables: Vec<TableId>,
 }
 
 /// A state to which a [`Transaction`] can return.
@@ -40,6 +41,7 @@ pub struct PendingCommit {
     returned_row_uses: ReturnedRowUses,
     results: Results,
     checked_inserts: CheckedInserts,
+    unread_tables: Vec<TableId>,
 }
 
 impl Transaction {
@@ -63,9 +65,23 @@ impl Transaction {
         self.checked_inserts.0.insert(table);
     }
 
+    /// Records that a write to `table` was accepted without reading its rows.
+    pub fn record_unread_write(&mut self, table: TableId) {
+        if !self.unread_tables.contains(&table) {
+            self.unread_tables.push(table);
+        }
+    }
+
     /// Ends the transaction, and returns what it commits.
     pub fn start_commit(self) -> PendingCommit {
-        let Self { cut, mut writes, validator, mut returned_row_uses, checked_inserts } = self;
+        let Self {
+            cut,
+            mut writes,
+            validator,
+            mut returned_row_uses,
+            checked_inserts,
+            unread_tables,
+        } = self;
         let results = returned_row_uses.take_results(&writes);
         let mutations = writes.take_mutations();
         PendingCommit {
@@ -76,6 +92,7 @@ impl Transaction {
             returned_row_uses,
             results,
             checked_inserts,
+            unread_tables,
         }
     }
 }
@@ -92,8 +109,14 @@ impl PendingCommit {
     ) -> CommitRequest {
         let (mutations, cuts) =
             (std::mem::take(&mut self.mutations), (self.cut.as_ref(), &mut *token));
-        let read_cut =
-            read_set.choose_read_cut(reader, cuts, &mutations, &self.returned_row_uses).await;
+        let read_cut = read_set
+            .choose_read_cut(
+                reader,
+                cuts,
+                &mutations,
+                (&self.returned_row_uses, &self.unread_tables),
+            )
+            .await;
         let metadata = self.validator.describe_name_use().build_metadata();
         CommitRequest { client, token: token.clone(), read_cut, mutations, metadata }
     }

@@ -4,9 +4,11 @@ import os
 import signal
 import time
 
+import pytest
 from support.cluster import fetch_rows, start_small_cluster
 from support.connections import WAIT_UNTIL_VISIBLE, connect_with_token, fetch_rows_or_sqlstate
 from support.datasets import CREATE_ITEM_PRICES
+from support.network_faults import block_links, needs_nftables
 from support.node_states import wait_for_unavailable_count
 
 # It exceeds the 30 s for which a mirror counts a client as active.
@@ -53,6 +55,37 @@ def test_pool_reads_its_writes_after_a_short_pause_of_an_idle_node(start_cluster
 
 def test_pool_reads_its_writes_after_a_short_pause_of_an_idle_node_control(start_cluster):
     check_reads_of_an_idle_pool(start_cluster, is_paused=False)
+
+
+@needs_nftables
+@pytest.mark.parametrize("is_idle", [False, True], ids=["first_commit", "idle_connection"])
+def test_pool_keeps_its_writes_in_order_behind_a_partial_partition(start_cluster, is_idle):
+    """n5 reaches only n3. Each pool writes step 1 at n5, and then reads it and writes step 2 at n6."""
+    roles = [f"pool{number}" for number in range(8)]
+    creation = "CREATE TABLE steps (pool text, step int, PRIMARY KEY (pool, step))"
+    cluster = start_small_cluster(start_cluster, creation, node_count=7)
+    cluster.create_roles(*roles)
+    pools = {role: [cluster.connect(index, role) for index in (5, 6)] for role in roles}
+    insert, query = (
+        "INSERT INTO steps VALUES (%s, %s)",
+        "SELECT count(*) FROM steps WHERE step = 1 AND pool = '{}'",
+    )
+    if is_idle:
+        for role, (first, _) in pools.items():
+            first.execute(insert, [role, 0])
+        time.sleep(IDLE_SECONDS)
+    observer = connect_with_token(cluster, 6)
+    with block_links(cluster, [5], [0, 1, 2, 4, 6]):
+        if is_idle:
+            for role, (_, second) in pools.items():
+                fetch_rows_or_sqlstate(second, query.format(role))
+        for role, (first, second) in pools.items():
+            first.execute(insert, [role, 1])
+            second.execute(insert, [role, 2])
+            with cluster.connect(6, role) as reader:
+                assert fetch_rows_or_sqlstate(reader, query.format(role)) in ([(1,)], "58R01")
+            gaps = "SELECT pool FROM steps WHERE step > 0 GROUP BY pool HAVING min(step) = 2"
+            assert fetch_rows_or_sqlstate(observer, gaps) in ([], "58R01")
 
 
 def check_write_order_of_deferred_clients(start_cluster, client_count):

@@ -63,7 +63,6 @@ def count_orders(cluster):
             return None
 
 
-@pytest.mark.xfail_cases("second_statement", reason="docs/known-issues.md")
 @needs_nftables
 @pytest.mark.parametrize("is_first", [False, True], ids=["second_statement", "control"])
 def test_update_in_a_transaction_finds_a_shown_row(start_cluster, is_first):
@@ -86,7 +85,6 @@ def test_session_reads_after_a_deletion_of_no_row(start_cluster, has_deletion):
         assert fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM stores") == [(50,)]
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
 @needs_nftables
 def test_transaction_reads_and_updates_all_shown_rows(start_cluster):
     """Its first statement writes a key without a row."""

@@ -238,3 +238,18 @@ def test_write_that_names_too_many_keys_to_list_fails_while_it_can_miss_rows(sta
     assert failure.value.sqlstate == "58R01"
     connection.execute("SET rumordb.session_token = ''")
     assert connection.execute(statement, parameters).rowcount == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a skipped write is stored with its key"
+)
+def test_skipped_update_without_a_key_applies_or_is_listed(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE items (id int PRIMARY KEY, price int, version int)")
+    cluster.partition_nodes(0)
+    cluster.connect(0).execute("INSERT INTO items VALUES (1, 5, 1)")
+    connection = cluster.connect(1)
+    connection.execute("UPDATE items SET price = 77 WHERE version = 1")
+    cluster.heal_partition()
+    [(price,)] = wait_until(lambda: fetch_rows(connection, "SELECT price FROM items"))
+    assert price == 77 or fetch_rows(connection, "TABLE system.conflicts")

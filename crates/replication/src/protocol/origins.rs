@@ -50,8 +50,8 @@ pub(super) struct OriginPool {
 /// The request of a commit.
 pub(super) struct Requester {
     pub id: RequestId,
-    /// A void commit of its token, which the session's next query must still report.
-    pub void_commit: Option<CommitId>,
+    /// The void commits of its token, which the session's next query must still report.
+    pub void_commits: Vec<CommitId>,
 }
 
 struct OpenOrigin {
@@ -358,10 +358,11 @@ impl DependencyClassifier {
     /// as those of another node: they hold loads, the backlog of an outage, or commits of a lost disk.
     fn list_slow_dependencies(&self, vector: &VersionVector) -> Vec<CommitId> {
         let ends = vector.iter().map(|(origin, sequence)| CommitId { origin, sequence });
-        let foreign = ends.filter(|&end| !self.is_in_pool(end.origin) && !self.is_settled(end));
+        let foreign = ends.filter(|&end| !self.is_in_pool(end.origin));
         let large =
             self.large_commits.iter().copied().filter(|&commit| vector.contains_commit(commit));
-        foreign.chain(large).chain(self.list_deferred_commits(vector)).collect()
+        let commits = foreign.chain(large).chain(self.list_deferred_commits(vector));
+        commits.filter(|&commit| !self.is_settled(commit)).collect()
     }
 
     /// Iterates over the last deferred commit of each origin in `vector`. An earlier one cannot stand for

@@ -187,9 +187,9 @@ impl Writer {
             }
             let timestamp = (commit.token.timestamp.max(*last_timestamp)).compute_successor(time);
             *last_timestamp = timestamp;
-            let void_commit = commit.remove_void_dependencies(view.get_seals());
+            let void_commits = commit.remove_void_dependencies(view.get_seals());
             self.origins.reserve_ddl_origin(context, view, &commit);
-            self.origins.add_commit(context, Requester { id, void_commit }, timestamp, commit);
+            self.origins.add_commit(context, Requester { id, void_commits }, timestamp, commit);
         }
         for (batch, requests) in self.origins.take_batches() {
             write_batch(context, self.lane, &batch);
@@ -302,7 +302,7 @@ pub(super) fn acknowledge_batch(context: &mut Context, batch: &Batch, requests: 
     for (sequence, request) in (batch.from + 1..).zip(requests) {
         let id = CommitId { origin: batch.origin, sequence };
         let mut token = batch.build_token(sequence);
-        if let Some(CommitId { origin, sequence }) = request.void_commit {
+        for &CommitId { origin, sequence } in &request.void_commits {
             token.vector.advance_origin(origin, sequence);
         }
         context.send_response(

@@ -267,10 +267,11 @@ impl Session {
                 format!("{SESSION_TOKEN} must be set before the first read of a transaction");
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        // The client may have selected its rows again on the connection that issued a newer token.
-        if !self.token.vector.covers(&cut.vector) {
+        // A token that ends with its transaction starts the requests of another client of a pool.
+        if is_local && !self.token.vector.covers(&cut.vector) {
             self.read_set.clear_reads();
         }
+        self.read_set.record_given_token(&cut.vector);
         self.separate_client(is_local);
         // The token carries all DDL that a node with a current disk may lack.
         self.catalog_sync.is_due |= self.join_token(&cut) && !self.node.replication.is_ready();

@@ -1,5 +1,7 @@
 //! Lists the keys that an `UPDATE` or a `DELETE` names, and reads their rows.
 
+use std::collections::HashSet;
+
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt};
 use rumordb_sql::ResultColumn;
@@ -12,7 +14,7 @@ use super::{Arguments, Rows, Session};
 use crate::plan::{
     AssignmentPlan, KeyListError, KeyPredicate, KeyQuery, ModifyPlan, Returning, check_key_count,
 };
-use crate::values::{Argument, Row};
+use crate::values::{Argument, Row, extract_key};
 
 impl Session {
     /// Returns the keys of `predicate`. After an error, a query of the table must find the rows. That
@@ -32,16 +34,19 @@ impl Session {
 
     /// Returns the rows of `keys`, in which only the `read_columns` of `plan` have values. A key
     /// that cannot be read counts as a row whose other columns are NULL. Also returns whether there is one.
+    /// With `is_by_key`, the statement writes these rows, and runs no scan.
     pub(super) async fn read_listed_rows(
         &mut self,
         plan: &ModifyPlan,
         keys: &[Row],
+        is_by_key: bool,
     ) -> SqlResult<(Vec<Row>, bool)> {
         let schema = &plan.table.schema;
         let is_determined =
             |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
         let is_required = !Returning::reads_only(plan.returning.as_ref(), is_determined);
-        Box::pin(self.include_regressed_rows(schema, keys)).await;
+        let inclusion = self.include_regressed_rows(schema, keys, is_by_key && !is_required);
+        let mut regressed_keys = Box::pin(inclusion).await;
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         let (mut rows, mut unread_keys) = (Vec::new(), keys);
         for chunk in keys.chunks(KEYS_PER_READ) {
@@ -66,7 +71,12 @@ impl Session {
         }
         let expand_key = |key: &Row| expand_row(schema, &schema.primary_key, key.iter().cloned());
         rows.extend(unread_keys.iter().map(expand_key));
-        Ok((rows, !unread_keys.is_empty()))
+        if !regressed_keys.is_empty() {
+            let found_keys: HashSet<_> = rows.iter().map(|row| extract_key(schema, row)).collect();
+            regressed_keys.retain(|key| !found_keys.contains(key));
+            rows.extend(regressed_keys.iter().map(expand_key));
+        }
+        Ok((rows, !unread_keys.is_empty() || !regressed_keys.is_empty()))
     }
 
     /// Returns the result of `query`, row after row.

@@ -151,7 +151,7 @@ impl Session {
             true => AssignmentPlan::bind_list_directly(plan.get_assignments(), schema, &bindings),
             false => Ok(None),
         };
-        let (rows, has_unread_rows) = self.read_listed_rows(plan, &keys).await?;
+        let (rows, has_unread_rows) = self.read_listed_rows(plan, &keys, true).await?;
         let mut skipped_keys = self.list_skipped_keys(plan, &bindings, &keys, &rows);
         // PostgreSQL checks `NOT NULL` only in a row that it writes.
         let assignments = match assignments {

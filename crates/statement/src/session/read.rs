@@ -313,6 +313,7 @@ impl Session {
             }
         };
         if let Err(error) = &rows {
+            self.transaction.record_unread_write(table.schema.id);
             self.add_notice(format!(
                 "the write is accepted without reading the current row, so the reported row count \
                  may be too high: {error}"

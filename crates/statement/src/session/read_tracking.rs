@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rumordb_catalog::CATALOG_TABLE_ID;
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_transaction::{MonotonicClock, RowReader, RowReservation, StatementWrite, WriteTarget};
-use rumordb_types::{Cut, Operation, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{Cut, NodeId, Operation, SqlResult, TableSchema, VersionVector};
 
 use super::Session;
 use crate::node::Node;
@@ -46,6 +46,10 @@ impl RowReader for ReplicaReader<'_> {
 
     fn get_readable_cut(&self) -> Cut {
         self.node.replication.get_view().get_readable_cut().clone()
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.node.replication.get_network().get_node_id()
     }
 }
 

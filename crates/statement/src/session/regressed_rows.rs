@@ -3,6 +3,7 @@
 //! The readable frontier falls back if a replica lags and another one of its set fails. A connection
 //! could then update no row for a key that another connection has just selected.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -16,35 +17,51 @@ use crate::values::Row;
 
 impl Session {
     /// Adds the regressed commits to the token, if they have a row of `keys` that the session would
-    /// miss, its replica is reachable, and the transaction has no cut. Other sessions stay
-    /// independent of those commits.
-    pub(super) async fn include_regressed_rows(&mut self, schema: &Arc<TableSchema>, keys: &[Row]) {
+    /// miss, and its replica is reachable. Other sessions stay independent of those commits.
+    ///
+    /// A fixed cut cannot gain them. If the statement `may_write_unread_rows`, the result has the keys of such rows.
+    pub(super) async fn include_regressed_rows(
+        &mut self,
+        schema: &Arc<TableSchema>,
+        keys: &[Row],
+        may_write_unread_rows: bool,
+    ) -> Vec<Row> {
         let replication = &self.node.replication;
-        let Some(mut cut) = replication.get_view().regressed_cut.clone() else { return };
+        let Some(mut cut) = replication.get_view().regressed_cut.clone() else { return Vec::new() };
         let plan = match &self.transaction.cut {
             Some(fixed_cut) => self.build_fixed_read_plan(fixed_cut),
             None => replication.choose_lookup_cut(&self.token),
         };
         if plan.cut.vector.covers(&cut.vector) {
-            return;
+            return Vec::new();
         }
         cut.join(&plan.cut);
         let newer_plan = replication.choose_lookup_cut(&cut);
         let executor = self.node.engine.get_executor();
+        let mut regressed_keys = Vec::new();
         for chunk in keys.chunks(KEYS_PER_READ) {
             let Ok(missing_keys) = list_missing_keys(executor, schema, chunk, &plan).await else {
-                return;
+                return Vec::new();
             };
             match list_missing_keys(executor, schema, &missing_keys, &newer_plan).await {
                 Ok(absent_keys) if absent_keys.len() == missing_keys.len() => {}
                 Ok(_) if self.transaction.cut.is_none() => {
                     self.catalog_sync.is_due |= self.join_token(&newer_plan.cut);
-                    return;
+                    return Vec::new();
                 }
-                _ => return,
+                Ok(absent_keys) if may_write_unread_rows => {
+                    let absent_keys: HashSet<_> = absent_keys.into_iter().collect();
+                    regressed_keys
+                        .extend(missing_keys.into_iter().filter(|key| !absent_keys.contains(key)));
+                }
+                _ => return Vec::new(),
             }
         }
+        if !regressed_keys.is_empty() {
+            self.join_token(&newer_plan.cut);
+        }
         self.snapshot.has_checked_regressed_rows = true;
+        regressed_keys
     }
 
     /// Returns the nodes with rows that the client may know, and that the transaction's cut lacks.

@@ -59,7 +59,7 @@ impl Session {
                 ));
             }
         };
-        let (mut rows, has_unread_rows) = self.read_listed_rows(plan, &keys).await?;
+        let (mut rows, has_unread_rows) = self.read_listed_rows(plan, &keys, false).await?;
         if has_unread_rows {
             rows = operations.iter().map(|operation| build_key_row(plan, operation)).collect();
         }

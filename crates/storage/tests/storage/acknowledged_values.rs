@@ -17,6 +17,8 @@ use crate::random_histories::list_seeds;
 use crate::support::*;
 
 const DELIVERY: i64 = 1000;
+/// No sum with it equals the quantity of another statement.
+const MERGED_AMOUNT: i64 = 3001;
 const KEYS_PER_SAMPLE: usize = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,13 +91,6 @@ fn apply_tracked(
             Some(current),
         ) => {
             let TrackedRow(mut values, mut contributions) = current.clone();
-            // An inserted value that the row already has is current.
-            if let Operation::Upsert { row: inserted, .. } = operation
-                && inserted[QUANTITY] == values[QUANTITY]
-                && !assignments[0].action.is_increment()
-            {
-                contributions.insert((index, QUANTITY));
-            }
             for Assignment { column, action } in assignments {
                 let column = schema.find_column_by_id(*column).unwrap();
                 match (action.is_increment(), &values[column], action.get_operand()) {
@@ -143,9 +138,8 @@ fn run_statement(
     };
     match statement {
         Insert => Some(Operation::Insert { row: new_row.clone() }),
-        Merge => {
-            update(vec![add(7)]).or(Some(Operation::Insert { row: build_row(id, 7, "merged") }))
-        }
+        Merge => update(vec![add(MERGED_AMOUNT)])
+            .or(Some(Operation::Insert { row: build_row(id, MERGED_AMOUNT, "merged") })),
         DoNothing => row.is_none().then(|| Operation::InsertIfAbsent { row: new_row.clone() }),
         UpsertNote => upsert(vec![set(NOTE)]),
         UpsertIncrement => upsert(vec![add(DELIVERY + number)]),

@@ -15,6 +15,7 @@ mod own_writes;
 mod returned_rows;
 mod scanned_keys;
 mod selections;
+mod unread_rows;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +24,9 @@ pub use returned_rows::StatementWrite;
 pub(crate) use returned_rows::{Results, ReturnedRowUses};
 use rumordb_catalog::CatalogTable;
 use rumordb_replication::{CommitReceipt, ReadCut};
-use rumordb_types::{CommitId, Cut, Mutation, SqlResult, TableId, TableSchema, VersionVector};
+use rumordb_types::{
+    CommitId, Cut, Mutation, NodeId, SqlResult, TableId, TableSchema, VersionVector,
+};
 pub use scanned_keys::{RowCondition, ScannedKeys};
 pub use selections::Access;
 
@@ -32,6 +35,7 @@ use self::operations::{list_operations, overwrites_values};
 use self::own_writes::ValueSources;
 use self::returned_rows::ReturnedRows;
 use self::selections::{MAX_EARLIER_ROW_COUNT, Selections};
+use self::unread_rows::UnreadRows;
 use crate::{Row, RowReservation, Transaction};
 
 /// The rows that are in memory with all their columns at one time.
@@ -56,6 +60,9 @@ pub trait RowReader: Sync {
 
     /// Returns the newest cut that the node can read.
     fn get_readable_cut(&self) -> Cut;
+
+    /// Returns the id of the node.
+    fn get_node_id(&self) -> NodeId;
 }
 
 /// The table that a statement writes.
@@ -71,19 +78,25 @@ pub struct ReadSet {
     clock: Arc<dyn MonotonicClock>,
     selections: Selections,
     returned_rows: ReturnedRows,
+    unread_rows: UnreadRows,
     last_commit: Option<CommitId>,
 }
 
 impl ReadSet {
     /// Returns the set of a new session.
     pub fn new(clock: Arc<dyn MonotonicClock>) -> Self {
-        let (selections, returned_rows) = Default::default();
-        Self { clock, selections, returned_rows, last_commit: None }
+        let (selections, returned_rows, unread_rows) = Default::default();
+        Self { clock, selections, returned_rows, unread_rows, last_commit: None }
     }
 
     /// Forgets all reads, because the next writes do not depend on them.
     pub fn clear_reads(&mut self) {
         (self.selections, self.returned_rows) = Default::default();
+    }
+
+    /// Records that the client has set a token with `commits`.
+    pub fn record_given_token(&mut self, commits: &VersionVector) {
+        self.unread_rows.given_commits.join(commits);
     }
 
     /// Forgets all reads and the last commit, as for a new session.
@@ -167,14 +180,14 @@ impl ReadSet {
         self.selections.record_savepoint_rollback();
     }
 
-    /// Returns what a commit of `mutations` has seen, given the cut of its transaction's own reads and
-    /// its `uses` of returned values. `None` stands for `token`, whose timestamp may advance.
+    /// Returns what a commit of `mutations` has seen, given the cut of its transaction's own reads, its
+    /// `uses` of returned values and the tables that it has written without a read. `None` stands for `token`, whose timestamp may advance.
     pub(crate) async fn choose_read_cut(
         &mut self,
         reader: &impl RowReader,
         (cut, token): (Option<&Cut>, &mut Cut),
         mutations: &[Mutation],
-        uses: &ReturnedRowUses,
+        (uses, unread_tables): (&ReturnedRowUses, &[TableId]),
     ) -> Option<ReadCut> {
         let mut earlier_reads = EarlierReads::default();
         if uses.has_overwrites() {
@@ -209,6 +222,17 @@ impl ReadSet {
                 && !list_operations(mutations).any(|(_, operation)| overwrites_values(operation));
             is_first_insert.then(|| follow_visible_cut(reader, token))
         });
+        if !unread_tables.is_empty() {
+            let (readable, seen) =
+                (reader.get_readable_cut(), read_cut.as_ref().unwrap_or(&token.vector));
+            let cuts = (reader.get_node_id(), &readable.vector, seen);
+            self.unread_rows.add_unread_values(
+                (mutations, unread_tables),
+                cuts,
+                &mut earlier_reads,
+            );
+        }
+        self.unread_rows.start_commit(mutations, || reader.get_readable_cut().vector);
         self.returned_rows.apply_mutations(mutations);
         earlier_reads.build_read_cut(mutations, read_cut, &token.vector)
     }
@@ -226,6 +250,7 @@ impl ReadSet {
         };
         self.advance_time();
         self.last_commit = Some(*id);
+        self.unread_rows.finish_commit(*id);
         self.returned_rows.record_commit(*id, results, cut.map(|cut| cut.vector), &token.vector);
     }
 

@@ -452,23 +452,16 @@ impl Selections {
         }
     }
 
-    /// Merges the scan at `index` into `evicted_reads`, in place of the earlier queries of its rows.
+    /// Moves the scan at `index` to `earlier_rows` if it has few keys, and else to `evicted_reads`.
     fn evict_scan(&mut self, index: usize) {
         let Some((table, keys, scan)) = self.keyed_scans.remove(index) else { return };
-        let key_hashes = keys.list_key_hashes();
-        self.evicted_reads.add_read(table, key_hashes.as_deref(), &scan);
-        for key_hash in key_hashes.into_iter().flatten() {
-            let row = (table, key_hash);
-            if self
-                .selections
-                .get(&(table, Some(key_hash)))
-                .is_some_and(|found| found.time < scan.time)
-            {
-                self.selections.remove(&(table, Some(key_hash)));
+        match keys.list_key_hashes() {
+            Some(key_hashes) if key_hashes.len() <= MAX_EARLIER_ROW_COUNT / EVICTED_SHARE => {
+                key_hashes
+                    .into_iter()
+                    .for_each(|key_hash| self.add_earlier_row((table, key_hash), scan.clone()));
             }
-            if self.earlier_rows.get(&row).is_some_and(|found| found.time < scan.time) {
-                self.earlier_rows.remove(&row);
-            }
+            key_hashes => self.evicted_reads.add_read(table, key_hashes.as_deref(), &scan),
         }
     }
 
@@ -489,7 +482,9 @@ impl Selections {
 
     fn add_earlier_row(&mut self, row: RowId, selection: Selection) {
         let max_count = MAX_EARLIER_ENTRY_COUNT / selection.cut.iter().len().max(1);
-        self.earlier_rows.insert(row, selection);
+        if self.earlier_rows.get(&row).is_none_or(|other| other.time < selection.time) {
+            self.earlier_rows.insert(row, selection);
+        }
         if self.earlier_rows.len() > max_count.min(MAX_EARLIER_ROW_COUNT) {
             let mut times = self.earlier_rows.values().map(|found| found.time).collect_vec();
             let evicted_count = times.len() / EVICTED_SHARE;
