@@ -7,10 +7,12 @@ first prices were in no conflict.
 
 **Cause.** The token after a commit covers all earlier commits of its origin, and a write without a read had seen its token.
 
-**Fix.** Such a write names its values as read at an earlier cut, which lacks the unreadable commits of its node. The session remembers its own writes
-until they are readable, and exempts them. The replay is unchanged.
+**Fix.** Such a write names its values as read at an earlier cut, which lacks the unreplicated commits of its node. The session remembers its own writes
+until they are replicated, and exempts them. The replay is unchanged.
 
-**Cost.** Each commit hashes the keys of its first 4,096 operations. Unread writes of one value by two connections of a pool without a token list a
+The first version used the readable frontier as the bound, and failed in about half of the runs: a cut-off node publishes its own commits.
+
+**Cost.** Each commit hashes the keys of its first 1,024 operations. Unread writes of one value by two connections of a pool without a token list a
 false conflict.
 
 **Test.** `test_unread_value_of_another_session_at_a_cut_off_node_is_listed`

@@ -48,6 +48,10 @@ impl RowReader for ReplicaReader<'_> {
         self.node.replication.get_view().get_readable_cut().clone()
     }
 
+    fn get_replicated_commits(&self) -> VersionVector {
+        self.node.replication.get_view().replicated_commits.clone()
+    }
+
     fn get_node_id(&self) -> NodeId {
         self.node.replication.get_network().get_node_id()
     }

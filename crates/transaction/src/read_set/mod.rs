@@ -61,6 +61,9 @@ pub trait RowReader: Sync {
     /// Returns the newest cut that the node can read.
     fn get_readable_cut(&self) -> Cut;
 
+    /// Returns the commits that have been on two replicas of every partition.
+    fn get_replicated_commits(&self) -> VersionVector;
+
     /// Returns the id of the node.
     fn get_node_id(&self) -> NodeId;
 }
@@ -223,16 +226,16 @@ impl ReadSet {
             is_first_insert.then(|| follow_visible_cut(reader, token))
         });
         if !unread_tables.is_empty() {
-            let (readable, seen) =
-                (reader.get_readable_cut(), read_cut.as_ref().unwrap_or(&token.vector));
-            let cuts = (reader.get_node_id(), &readable.vector, seen);
+            let (replicated, seen) =
+                (reader.get_replicated_commits(), read_cut.as_ref().unwrap_or(&token.vector));
+            let cuts = (reader.get_node_id(), &replicated, seen);
             self.unread_rows.add_unread_values(
                 (mutations, unread_tables),
                 cuts,
                 &mut earlier_reads,
             );
         }
-        self.unread_rows.start_commit(mutations, || reader.get_readable_cut().vector);
+        self.unread_rows.start_commit(mutations, || reader.get_replicated_commits());
         self.returned_rows.apply_mutations(mutations);
         earlier_reads.build_read_cut(mutations, read_cut, &token.vector)
     }

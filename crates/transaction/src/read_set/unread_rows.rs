@@ -2,7 +2,7 @@
 //!
 //! The token after a commit covers all earlier commits of its origin. While a node is cut off, those include
 //! other sessions' writes of rows that nobody can read. So an unread write has seen only the commits of its node
-//! that are readable or were in a token that its client has set, and the session's own writes of that row.
+//! that are replicated or were in a token that its client has set, and the session's own writes of that row.
 
 use std::collections::HashMap;
 
@@ -16,8 +16,8 @@ use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
 use super::operations::{RowId, identify_row, list_operations, overwrites_column};
 
 /// An unread write of a further row conflicts with the session's own earlier write.
-const MAX_ROW_COUNT: usize = 16_384;
-/// Fewer rows are not worth a search for the readable commits.
+const MAX_ROW_COUNT: usize = 2048;
+/// Fewer rows are not worth a search for the replicated commits.
 const MIN_PRUNED_ROW_COUNT: usize = 64;
 /// The replay keeps this many writers of a value from each origin.
 const WRITERS_PER_COLUMN: usize = 2;
@@ -29,9 +29,9 @@ type Cell = (RowId, Option<ColumnId>);
 pub(super) struct UnreadRows {
     /// The join of the tokens that the client has set.
     pub given_commits: VersionVector,
-    /// The session's last writes of each value, at least until they are readable.
+    /// The session's last writes of each value, at least until they are replicated.
     own_writers: HashMap<Cell, [Option<CommitId>; WRITERS_PER_COLUMN]>,
-    /// The size of `own_writers` after the last removal of readable commits.
+    /// The size of `own_writers` after the last removal of replicated commits.
     pruned_count: usize,
     /// The values that the running commit writes.
     pending_cells: Vec<Cell>,
@@ -43,11 +43,12 @@ impl UnreadRows {
     pub fn add_unread_values(
         &self,
         (mutations, unread_tables): (&[Mutation], &[TableId]),
-        (node, readable, seen): (NodeId, &VersionVector, &VersionVector),
+        (node, replicated, seen): (NodeId, &VersionVector, &VersionVector),
         earlier_reads: &mut EarlierReads,
     ) {
         let limit_sequence = |(origin, sequence): (OriginId, u64)| {
-            let known = readable.get_sequence(origin).max(self.given_commits.get_sequence(origin));
+            let known =
+                replicated.get_sequence(origin).max(self.given_commits.get_sequence(origin));
             (origin, if origin.get_node() == node { sequence.min(known) } else { sequence })
         };
         let cut: VersionVector = seen.iter().map(limit_sequence).collect();
@@ -70,27 +71,31 @@ impl UnreadRows {
         earlier_reads.add_values(&cut, &cut, values.take(MAX_ENTRY_COUNT + 1).collect());
     }
 
-    /// Records the start of a commit of `mutations`. `get_readable` returns the readable commits.
+    /// Records the start of a commit of `mutations`. `get_replicated` returns the replicated commits.
     pub fn start_commit(
         &mut self,
         mutations: &[Mutation],
-        get_readable: impl FnOnce() -> VersionVector,
+        get_replicated: impl FnOnce() -> VersionVector,
     ) {
         if self.own_writers.len()
             >= (2 * self.pruned_count).clamp(MIN_PRUNED_ROW_COUNT, MAX_ROW_COUNT)
         {
-            let readable = get_readable();
+            let replicated = get_replicated();
             self.own_writers.retain(|_, writers| {
-                writers.iter().flatten().any(|&id| !readable.contains_commit(id))
+                writers.iter().flatten().any(|&id| !replicated.contains_commit(id))
             });
+            // Most inserted rows are never updated.
+            if self.own_writers.len() > MAX_ROW_COUNT / 2 {
+                self.own_writers.retain(|(_, column), _| column.is_some());
+            }
             if self.own_writers.len() > MAX_ROW_COUNT / 2 {
                 self.own_writers.clear();
             }
-            self.own_writers.shrink_to(MIN_PRUNED_ROW_COUNT);
+            self.own_writers.shrink_to(2 * MIN_PRUNED_ROW_COUNT);
             self.pruned_count = self.own_writers.len();
         }
         self.pending_cells.clear();
-        for (schema, operation) in list_operations(mutations).take(MAX_ENTRY_COUNT) {
+        for (schema, operation) in list_operations(mutations).take(MAX_ROW_COUNT / 2) {
             let row = identify_row(schema, operation);
             if let Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } =
                 operation
