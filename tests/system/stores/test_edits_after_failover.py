@@ -74,7 +74,6 @@ def test_increment_that_a_pending_edit_has_hidden_is_listed(start_cluster, add_s
     ]
 
 
-@pytest.mark.xfail_cases("void", reason="docs/known-issues.md", strict=True)
 @pytest.mark.parametrize("is_disk_lost", [True, False], ids=["void", "control"])
 def test_value_that_a_void_commit_of_another_client_has_hidden_is_listed(
     start_cluster, add_store, is_disk_lost

@@ -345,6 +345,8 @@ impl Forwarder {
             Err(error) if error.state == SqlState::DATA_UNAVAILABLE => return Err(error),
             cut => cut.ok().flatten().unwrap_or_default(),
         };
+        // A void commit can have hidden the values that the store overwrites.
+        let read_cut = ReadCut { vector: cut.vector.clone(), ..ReadCut::default() };
         node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
         self.session.join_token(&cut);
         // If this node cannot obtain the cut, nobody would see the commit. The store must try another.
@@ -352,10 +354,8 @@ impl Forwarder {
             self.session.read_progress(&[self.store_id], &[]).await?;
             self.session.commit_implicit_transaction().await?;
         }
-        self.session.scope.store.forwarded_read_cut = Some((
-            ReadCut { vector: cut.vector, ..ReadCut::default() },
-            ExclusiveTable(get_store_table(node, "receipts")?.schema.id),
-        ));
+        self.session.scope.store.forwarded_read_cut =
+            Some((read_cut, ExclusiveTable(get_store_table(node, "receipts")?.schema.id)));
         Ok(())
     }
 
