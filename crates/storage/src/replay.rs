@@ -175,7 +175,7 @@ impl KeyState {
                 // Without the row's insert, the updates that the statement has seen had no effect.
                 let may_have_inserted = commit.lists_unread_values()
                     && (self.inserter.is_some_and(|inserter| !commit.has_seen(inserter))
-                        || !self.hidden_writers.is_empty());
+                        || self.is_row_hidden(schema, commit));
                 (has_unseen_writer || may_have_inserted || *action == Action::InsertNew).then(
                     || {
                         let (lost, winning) = (list_values(row), list_values(current));
@@ -303,7 +303,10 @@ impl KeyState {
             && match branch {
                 UpsertBranch::Insert => true,
                 UpsertBranch::Update => false,
-                UpsertBranch::Unknown => !operation.commit.has_seen(inserter),
+                UpsertBranch::Unknown => {
+                    !operation.commit.has_seen(inserter)
+                        || self.is_row_hidden(schema, &operation.commit)
+                }
             }
     }
 
@@ -318,6 +321,19 @@ impl KeyState {
         matches!(action, Action::Insert | Action::BulkInsert | Action::InsertNew)
             && self.inserter != Some(commit.id)
             && tables().is_some_and(|tables| tables.0.contains(&schema.id))
+    }
+
+    /// Returns whether the next operation, of `commit`, may have found no row although it has seen the row's insert.
+    pub fn is_row_hidden(&self, schema: &TableSchema, commit: &CommitHeader) -> bool {
+        let is_unread =
+            |(inserter, row)| follows_earlier_read(inserter, commit, (schema, row), None);
+        !self.hidden_writers.is_empty()
+            || self.inserter.zip(self.row.as_ref()).is_some_and(is_unread)
+    }
+
+    /// Returns whether the next operation, of `commit`, has seen `other`, in its cut or at its store.
+    pub fn has_seen_commit(&self, commit: &CommitHeader, other: CommitId) -> bool {
+        has_seen(commit, &self.stamps, other)
     }
 
     /// Iterates over the writers of `column` whose values the next operation, of `commit`, has not read.

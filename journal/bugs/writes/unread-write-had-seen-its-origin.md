@@ -8,7 +8,7 @@ first prices were in no conflict.
 **Cause.** The token after a commit covers all earlier commits of its origin, and a write without a read had seen its token.
 
 **Fix.** Such a write names its values as read at an earlier cut, which lacks the unreplicated commits of its node. The session remembers its own writes
-until they are replicated, and exempts them. The replay is unchanged.
+until they are replicated, and exempts them. An unread `ON CONFLICT` names a key column in the same way, for the existence of the row.
 
 The first version used the readable frontier as the bound, and failed in about half of the runs: a cut-off node publishes its own commits.
 

@@ -39,3 +39,25 @@ def test_unread_value_of_another_session_at_a_cut_off_node_is_listed(
     conflicts = fetch_rows(observer, "SELECT lost_values::text FROM system.conflicts")
     lost_prices = [json.loads(values)["price"] for (values,) in conflicts]
     assert lost_prices.count(6) == len(ITEM_IDS)
+
+
+@pytest.mark.parametrize(
+    "action", ["NOTHING", "UPDATE SET sold = items.sold + 1"], ids=["nothing", "increment"]
+)
+def test_unread_insert_beside_that_of_another_session_is_listed(start_cluster, action):
+    cluster = start_cluster(node_count=6)
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, price int, sold int)",
+        "CREATE TABLE sales (id int PRIMARY KEY)",
+    )
+    first, second, observer = [connect_with_token(cluster, index) for index in (0, 0, 1)]
+    partition_cluster(cluster, [0], connect_with_token(cluster, 0), observer)
+    first_rows, second_rows = (
+        ", ".join(f"({key}, {price}, 1)" for key in ITEM_IDS) for price in (6, 7)
+    )
+    first.execute(f"INSERT INTO items VALUES {first_rows}")
+    second.execute("INSERT INTO sales VALUES (1)")
+    second.execute(f"INSERT INTO items VALUES {second_rows} ON CONFLICT (id) DO {action}")
+    heal_cluster(cluster, first, second)
+    conflicts = fetch_rows(observer, "SELECT lost_values::jsonb ->> 'price' FROM system.conflicts")
+    assert conflicts == [("7",)] * len(ITEM_IDS)

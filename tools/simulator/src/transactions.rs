@@ -66,6 +66,7 @@ impl PoolShare for UnlimitedMemory {
 
 /// The replicas that the node with `view` can read.
 struct ReachableReplicas {
+    node: NodeId,
     view: Arc<View>,
     storages: Vec<Arc<Storage>>,
 }
@@ -102,6 +103,14 @@ impl RowReader for ReachableReplicas {
     fn get_readable_cut(&self) -> Cut {
         self.view.get_readable_cut().clone()
     }
+
+    fn get_replicated_commits(&self) -> VersionVector {
+        self.view.replicated_commits.clone()
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.node
+    }
 }
 
 impl Session {
@@ -128,7 +137,9 @@ impl Session {
         *self.clock.0.lock() = cluster.now;
         let target = WriteTarget { table: &self.table, recomputes_values: false };
         self.read_set.start_statement(&self.transaction, Some(target));
-        _ = self.read_value(cluster, key);
+        if self.read_value(cluster, key).is_err() {
+            self.transaction.record_unread_write(self.table.schema.id);
+        }
         let assignment = Assignment {
             column: self.table.schema.columns[VALUE_COLUMN].id,
             action: AssignmentAction::Set(Value::Integer(value)),
@@ -165,7 +176,8 @@ impl Session {
         }
         let replicas = self.find_replicas(cluster)?;
         let request = commit.build_request(&replicas, &mut self.read_set, None, &mut self.token);
-        let request = request.now_or_never().expect("reads take no time");
+        let mut request = request.now_or_never().expect("reads take no time");
+        commit.add_rule_fields(&mut request);
         let response =
             cluster.execute_request(self.node, Request::Commit(PreparedCommit::new(request)?));
         let receipt = response.map(|response| match response {
@@ -215,7 +227,7 @@ impl Session {
             .filter(|&node| view.get_node_state(node) != NodeState::Down);
         let storages =
             nodes.filter_map(|node| Some(cluster.get_process(node)?.storage.clone())).collect();
-        Ok(ReachableReplicas { view, storages })
+        Ok(ReachableReplicas { node: self.node, view, storages })
     }
 }
 

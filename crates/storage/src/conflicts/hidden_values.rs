@@ -57,7 +57,7 @@ impl HiddenValues {
             seals.map_or(Vec::new(), |seals| self.void_reads.add_operation(seals, commit, state));
         self.values.retain(|value| state.list_writers().contains(&value.writer));
         if commit.lists_unread_values() {
-            let hidden = self.values.iter().filter(|value| value.is_hidden_from(commit));
+            let hidden = self.values.iter().filter(|value| value.is_hidden_from(commit, state));
             hidden_writers.extend(hidden.map(|value| value.writer));
         }
         state.hidden_writers = hidden_writers;
@@ -129,12 +129,12 @@ impl HiddenValues {
 
 impl ConditionalValue {
     /// Returns whether `reader` has seen the condition, and may have seen some but not all of its concurrent commits.
-    fn is_hidden_from(&self, reader: &CommitHeader) -> bool {
+    fn is_hidden_from(&self, reader: &CommitHeader, state: &KeyState) -> bool {
         let has_seen_more = |&(origin, sequence): &(OriginId, u64)| {
             reader.dependencies.get_seen_sequence(reader.id.origin, origin) > sequence
         };
         reader.id != self.condition
-            && reader.has_seen(self.condition)
+            && state.has_seen_commit(reader, self.condition)
             && self.seen_sequences.iter().any(has_seen_more)
             && list_unseen_commits(&self.concurrent_commits, reader).next().is_some()
     }

@@ -77,7 +77,7 @@ impl UpsertHistory {
             UpsertBranch::Update => false,
             UpsertBranch::Unknown if commit.lists_unread_values() => {
                 !follows_upsert && state.has_concurrent_inserter(commit)
-                    || !state.hidden_writers.is_empty()
+                    || state.is_row_hidden(schema, commit)
             }
             UpsertBranch::Unknown => is_first_of_node && state.has_concurrent_inserter(commit),
         };

@@ -59,14 +59,22 @@ impl UnreadRows {
             list_operations(mutations).filter(|(schema, _)| unread_tables.contains(&schema.id));
         let values = operations.flat_map(|(schema, operation)| {
             let row = identify_row(schema, operation);
+            // A column of the key stands for the existence of the row.
+            let depends_on_row =
+                matches!(operation, Operation::InsertIfAbsent { .. } | Operation::Upsert { .. });
+            let key_column = depends_on_row.then(|| schema.columns[schema.primary_key[0]].id);
             let columns = schema.columns.iter().map(|column| column.id);
-            columns.filter(|&column| overwrites_column(operation, column)).flat_map(move |column| {
-                let cells = [None, Some(column)].into_iter();
-                let writers = cells.filter_map(move |cell| self.own_writers.get(&(row, cell)));
-                let entries =
-                    writers.flatten().copied().filter(Option::is_some).pad_using(1, |_| None);
-                entries.map(move |own_increment| ReadValue { row, column, own_increment })
-            })
+            columns
+                .filter(move |&column| {
+                    overwrites_column(operation, column) || Some(column) == key_column
+                })
+                .flat_map(move |column| {
+                    let cells = [None, Some(column)].into_iter();
+                    let writers = cells.filter_map(move |cell| self.own_writers.get(&(row, cell)));
+                    let entries =
+                        writers.flatten().copied().filter(Option::is_some).pad_using(1, |_| None);
+                    entries.map(move |own_increment| ReadValue { row, column, own_increment })
+                })
         });
         earlier_reads.add_values(&cut, &cut, values.take(MAX_ENTRY_COUNT + 1).collect());
     }

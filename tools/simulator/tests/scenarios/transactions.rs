@@ -77,9 +77,8 @@ fn list_lost_values(cluster: &mut Cluster, commits: &VersionVector) -> BTreeSet<
 }
 
 #[test]
-fn scan_is_the_source_of_a_write_for_one_minute() {
-    for (delay, expected_values) in [(50 * SECOND, vec![Value::Integer(1)]), (70 * SECOND, vec![])]
-    {
+fn scan_is_the_source_of_a_write_after_any_delay() {
+    for delay in [50 * SECOND, 70 * SECOND] {
         let (mut cluster, table, token) = start_with_table(1);
         let [mut editor, mut other] =
             [0, 1].map(|node| Session::new(NodeId(node), table.clone(), token.clone()));
@@ -92,7 +91,7 @@ fn scan_is_the_source_of_a_write_for_one_minute() {
         let receipt = editor.commit_transaction(&mut cluster).unwrap().unwrap();
         assert_eq!(
             Vec::from_iter(list_lost_values(&mut cluster, &receipt.token.vector)),
-            expected_values
+            [Value::Integer(1)]
         );
     }
 }

@@ -1,0 +1,17 @@
+# A write by scan that misses its client's row at a cut-off node is not listed (open)
+
+**Found by** a review of the known issues.
+
+**Symptom.** A client without a token inserts a row at a single node that is cut off, and runs `UPDATE ... WHERE version = 1` at another. The
+statement reports 0 rows with a notice, never applies, and is in no conflict.
+
+**Cause.** The other nodes cannot tell that run from one in which the silent node was killed without the insert, so the row count cannot be right in
+both. A skipped write is stored with its key, and this statement names none.
+
+**Fix.** None yet. Two were considered and not built. Failing the statement would fail every such write without a token while any node is down,
+against `QueryAvailability`. Listing it unconditionally would add a conflict for each of them during any outage. An exact listing needs a stored
+predicate that the replay evaluates on each late row, which is a new kind of operation.
+
+**Cost.** None. A session token avoids the case.
+
+**Test.** `test_skipped_update_without_a_key_applies_or_is_listed` is expected to fail.
