@@ -325,8 +325,9 @@ impl KeyState {
 
     /// Returns whether the next operation, of `commit`, may have found no row although it has seen the row's insert.
     pub fn is_row_hidden(&self, schema: &TableSchema, commit: &CommitHeader) -> bool {
-        let is_unread =
-            |(inserter, row)| follows_earlier_read(inserter, commit, (schema, row), None);
+        let is_unread = |(inserter, row)| {
+            commit.has_seen(inserter) && follows_earlier_read(inserter, commit, (schema, row), None)
+        };
         !self.hidden_writers.is_empty()
             || self.inserter.zip(self.row.as_ref()).is_some_and(is_unread)
     }
