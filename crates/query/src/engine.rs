@@ -51,6 +51,8 @@ pub struct QueryRequest {
     pub uncommitted: HashMap<TableId, Arc<TableOverlay>>,
     /// When the query stops waiting for unavailable data.
     pub deadline: ReadDeadline,
+    /// Whether this node runs only the scans that no other can, because its disk has failed an attempt.
+    pub avoids_own_node: bool,
     /// The share of the session's role.
     pub share: ResourceShare,
     /// The estimated size of the result from which a query that accepts a sink is only planned.
@@ -206,6 +208,9 @@ impl QueryEngine {
         if request.is_cut_fixed {
             // A replica that covers the chosen cut covers the token, which that cut includes.
             read_plan.cut = request.token.clone();
+        }
+        if request.avoids_own_node {
+            read_plan.avoided_nodes.insert(self.executor.get_network().get_node_id());
         }
         Ok(ReadPlan { deadline: request.deadline, ..read_plan })
     }

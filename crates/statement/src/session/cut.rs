@@ -106,7 +106,7 @@ impl Session {
     /// Returns the transaction's cut, or chooses one. [`Self::record_read`] fixes it.
     pub(super) async fn choose_read_plan(&mut self, kind: ReadKind) -> SqlResult<ReadPlan> {
         let replication = &self.node.replication;
-        let mut plan = match &self.transaction.cut {
+        let plan = match &self.transaction.cut {
             Some(cut) => self.build_fixed_read_plan(cut),
             None if kind == ReadKind::BeforeWrite => replication.choose_lookup_cut(&self.token),
             None => {
@@ -115,9 +115,6 @@ impl Session {
                 self.choose_earlier_cut().unwrap_or(plan)
             }
         };
-        if self.snapshot.avoids_own_node {
-            plan.avoided_nodes.insert(replication.get_network().get_node_id());
-        }
         Ok(ReadPlan { deadline: self.snapshot.deadline, ..plan })
     }
 

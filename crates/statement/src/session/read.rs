@@ -465,6 +465,7 @@ impl Session {
             uncommitted,
             share: self.get_settings().get_resource_share(),
             deadline: self.snapshot.deadline,
+            avoids_own_node: self.snapshot.avoids_own_node,
             min_deferred_bytes: None,
         })
     }
