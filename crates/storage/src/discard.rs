@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use itertools::Itertools;
 use rumordb_types::{TableId, VersionVector};
 
 use crate::disk_space::is_space_ample;
@@ -16,8 +17,8 @@ const MEMORY_DIVISOR: u64 = 4;
 const SEGMENT_MEMORY_BYTE_COUNT: u64 = 4 << 10;
 
 impl Storage {
-    /// Returns the oldest generations of the recycle bin, until the disk has ample space beside the others,
-    /// and those fit their share of memory. A small segment has no file, and stays in memory.
+    /// Returns the oldest generations of the recycle bin, until the disk has ample space beside the others.
+    /// Until those fit their share of memory, it adds the ones that stay in memory before the ones in files.
     pub fn list_excess_generations(&self) -> Vec<TableId> {
         let (mut space, state) = (self.files.measure_space(), self.state.load());
         let (mut sizes, mut kept_size) = (BTreeMap::<_, (u64, u64)>::new(), 0);
@@ -41,16 +42,24 @@ impl Storage {
             // The logs, the inputs of merges and the purged rows are about to be removed.
             space.free_byte_count += self.files.measure_files().saturating_sub(kept_size);
         }
-        let mut memory_size: u64 = sizes.values().map(|(_, memory)| memory).sum();
         let mut ids = Vec::new();
-        for ((_, id), (disk, memory)) in sizes {
-            if space.is_none_or(|space| is_space_ample(space, disk_size))
-                && memory_size <= self.options.cache_byte_count as u64 / MEMORY_DIVISOR
-            {
+        while space.is_some_and(|space| !is_space_ample(space, disk_size))
+            && let Some(((_, id), (disk, _))) = sizes.pop_first()
+        {
+            disk_size -= disk;
+            space.iter_mut().for_each(|space| space.free_byte_count += disk);
+            ids.push(id);
+        }
+        let mut memory_size: u64 = sizes.values().map(|(_, memory)| memory).sum();
+        // The sort is stable, so the oldest go first among those with a similar ratio.
+        let compute_ratio = |(disk, memory): (u64, u64)| (disk / memory.max(1)).max(1).ilog2();
+        for ((_, id), (_, memory)) in
+            sizes.into_iter().sorted_by_key(|&(_, size)| compute_ratio(size))
+        {
+            if memory_size <= self.options.cache_byte_count as u64 / MEMORY_DIVISOR {
                 break;
             }
-            (disk_size, memory_size) = (disk_size - disk, memory_size - memory);
-            space.iter_mut().for_each(|space| space.free_byte_count += disk);
+            memory_size -= memory;
             ids.push(id);
         }
         ids
