@@ -17,7 +17,7 @@ one. On one node without a fault, the insert of an open transaction became a con
 ## Design
 
 Each commit takes a local guard on the ids that it changes. The copy asks all nodes for a fence. A node answers when its guards have ended, and gives out no others until its catalog has
-the copy, the copy has failed, its node is down, or 10 s have passed. The copy then checks for writes once more, and commits. A writer that has waited finds the annotation.
+the copy, the copy has failed, its node is down, or 10 s have passed. The copy then checks for writes once more, confirms that no fence has ended, and commits. A writer that has waited finds the annotation.
 
 An implicit transaction takes its guard at its first write. So it is planned again before it has done anything, and no statement needs to be replayed after its result was sent.
 A store's transaction is an implicit one, and the store resends a batch that has failed.
@@ -25,4 +25,4 @@ A store's transaction is an implicit one, and the store resends a batch that has
 The copy checks once before its fence, so that the copy of a busy table fails without delaying the writers. The check after the commit, which could only warn, now runs only if a
 fence may have expired. So a copy has two checks as before.
 
-A network partition refuses no write: the fence ends, and the write is listed.
+A network partition refuses no write: the fence ends, and the write is listed. So is DDL that the copy undoes.

@@ -140,6 +140,24 @@ impl Catalog {
                 add_conflict(hash_to_integer(&(commit, entry)), &name, kind, values, Vec::new());
             }
         }
+        for (commit, entry, statement) in self.list_undone_changes() {
+            let table = entry.get_table_id();
+            let mut lost = build_values([("statement", statement.to_owned())]);
+            lost.extend(match *entry {
+                Entry::ReplaceRetention { policy: Some(policy), .. } => {
+                    self.describe_policy(table, policy)
+                }
+                Entry::SetIndex { ref index, .. } => build_values([("index", index.name.clone())]),
+                Entry::DropColumn { column, .. } => build_values(
+                    self.find_declared_column_name(table, column).map(|name| ("column", name)),
+                ),
+                _ => Vec::new(),
+            });
+            if let Some(name) = self.find_last_name(table) {
+                let hash = hash_to_integer(&(commit, entry));
+                add_conflict(hash, &name, ConflictKind::ConcurrentAlteration, lost, Vec::new());
+            }
+        }
         for (view, commit) in self.list_overridden_view_drops() {
             let privilege_id =
                 self.creations[&view].entry.get_inherited_privilege_id().unwrap_or(view);

@@ -2,6 +2,7 @@
 //!
 //! A copy removes the rows of its table as a `TRUNCATE` or a `DROP` does, but its client has asked for no
 //! removal. An annotation tells the two apart, so that a node can refuse a later change of the source.
+//! A node that a network partition keeps from the annotation accepts that change, which is then a conflict.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +13,9 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use super::entry::Entry;
-use super::{ARCHIVE_TABLE_ID, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogTable};
+use super::{
+    ARCHIVE_TABLE_ID, CATALOG_TABLE_ID, Catalog, CatalogChange, CatalogTable, EntryCommit,
+};
 
 /// What one copy replaces. Its annotation precedes the removal.
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,6 +69,18 @@ impl CopySource {
 }
 
 impl Entry {
+    fn name_undoable_statement(&self) -> Option<&'static str> {
+        match self {
+            Self::ReplaceRetention { policy: Some(_), .. } => Some("ALTER TABLE SET"),
+            Self::ReplaceRetention { policy: None, .. } => Some("ALTER TABLE RESET"),
+            Self::SetIndex { exists: true, .. } => Some("CREATE INDEX"),
+            Self::SetIndex { exists: false, .. } => Some("DROP INDEX"),
+            Self::DropColumn { .. } => Some("ALTER TABLE DROP COLUMN"),
+            _ if self.is_drop() => Some("DROP TABLE"),
+            _ => self.find_ended_generation().map(|_| "TRUNCATE"),
+        }
+    }
+
     pub(super) fn find_copy_source(&self) -> Option<CopySource> {
         let Self::Annotation { metadata, .. } = self else { return None };
         metadata.get_field()
@@ -96,6 +111,47 @@ impl Catalog {
         let Some(copy) = commit.map(|commit| Arc::new((commit, source))) else { return };
         self.copied_relations.extend(copy.1.relations.iter().map(|&id| (id, copy.clone())));
         self.copied_generations.insert(copy.1.generation, copy);
+    }
+
+    /// Records `entry` of `table` if a copy would undo it, and `overridden_changes` does not track it.
+    pub(super) fn track_undoable_change(
+        &mut self,
+        table: TableId,
+        entry: &Arc<Entry>,
+        commit: &EntryCommit,
+    ) {
+        let Some(commit_id) = commit.id.filter(|_| entry.name_undoable_statement().is_some())
+        else {
+            return;
+        };
+        if self.is_view(table) {
+            return;
+        }
+        let copy = entry.find_ended_generation().and_then(|id| self.find_generation_copy(id));
+        let is_copy = copy.is_some_and(|(copy_commit, _)| *copy_commit == commit_id);
+        let changes = self.undoable_changes.entry(table).or_default();
+        if entry.is_drop() {
+            changes.retain(|(id, _)| !commit.cut.vector.contains_commit(*id));
+        }
+        changes.extend((!is_copy).then(|| (commit_id, entry.clone())));
+    }
+
+    /// Iterates over those that a concurrent copy has undone, each with the name of its statement.
+    pub(super) fn list_undone_changes(
+        &self,
+    ) -> impl Iterator<Item = (CommitId, &Entry, &'static str)> {
+        let is_undone = |(_, entry): &&(CommitId, Arc<Entry>)| {
+            let ends_source = entry
+                .find_ended_generation()
+                .is_some_and(|id| self.copied_generations.contains_key(&id));
+            let started = entry.find_started_generation().filter(|_| ends_source);
+            self.copied_relations.contains_key(&entry.get_table_id())
+                || started.is_some_and(|started| self.has_lost_generation(started.id))
+        };
+        let changes = self.undoable_changes.values().flatten().filter(is_undone);
+        changes.filter_map(|(commit, entry)| {
+            Some((*commit, &**entry, entry.name_undoable_statement()?))
+        })
     }
 
     /// Returns the read cut of `entry` with its `commit`, if it removes a source that has own writes.

@@ -132,6 +132,8 @@ pub struct Catalog {
     /// The committed copies, by the generations and by the relations that they have replaced.
     copied_generations: OrdMap<TableId, Arc<(CommitId, CopySource)>>,
     copied_relations: OrdMap<TableId, Arc<(CommitId, CopySource)>>,
+    /// For each table, the statements that a concurrent copy would undo, and that no drop has seen.
+    undoable_changes: OrdMap<TableId, imbl::Vector<(CommitId, Arc<Entry>)>>,
     /// The last commit of each origin that has a sweep.
     pub sweep_commits: VersionVector,
     /// The id of generation 0, for each later generation.

@@ -83,6 +83,7 @@ impl Catalog {
         }
         self.track_identity(id, entry);
         self.track_rename(id, entry, commit);
+        self.track_undoable_change(id, entry, commit);
         if let Entry::RetireGeneration(retirement) = &**entry {
             self.retire_generation(retirement, commit, seen);
         } else if let Entry::PurgeGeneration { generation, .. } = **entry {

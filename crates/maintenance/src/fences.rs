@@ -30,8 +30,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    AddFence(FenceScope),
-    RemoveFence(u64),
+    Add(FenceScope),
+    Remove(u64),
+    Renew(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,7 +52,7 @@ pub struct Fences(Mutex<FenceState>);
 
 #[derive(Default)]
 struct FenceState {
-    /// Each with the time of its arrival.
+    /// Each with the start of its lease.
     fences: Vec<(FenceScope, Instant)>,
     guarded_ids: HashMap<u64, Vec<TableId>>,
 }
@@ -83,8 +84,9 @@ impl Maintenance {
     /// Returns the state without the fences that have ended.
     fn lock_fences(&self) -> MutexGuard<'_, FenceState> {
         let (mut state, replication) = (self.fences.0.lock(), &self.replication);
-        state.fences.retain(|(scope, start_time)| {
-            scope.node == replication.get_network().get_node_id()
+        let FenceState { fences, guarded_ids } = &mut *state;
+        fences.retain(|(scope, start_time)| {
+            guarded_ids.contains_key(&scope.guard_id)
                 || start_time.elapsed() < LEASE_TIME
                     && replication.get_view().get_node_state(scope.node) != NodeState::Down
                     && !replication
@@ -97,6 +99,13 @@ impl Maintenance {
 
     fn remove_fence(&self, guard_id: u64) {
         self.fences.0.lock().fences.retain(|(scope, _)| scope.guard_id != guard_id);
+    }
+
+    /// Starts the lease of a fence again, and returns false if a guard may already have passed it.
+    fn renew_fence(&self, guard_id: u64) -> bool {
+        let fences = &mut self.fences.0.lock().fences;
+        let fence = fences.iter_mut().find(|(scope, _)| scope.guard_id == guard_id);
+        fence.map(|(_, start_time)| *start_time = Instant::now()).is_some()
     }
 
     /// Adds a fence, and returns whether all other guards and fences with its ids have ended.
@@ -154,7 +163,7 @@ impl WriteGuard {
             is_contended: false,
         };
         let node = replication.get_network().get_node_id();
-        let request = Request::AddFence(FenceScope { guard_id: self.id, node, ids, generation });
+        let request = Request::Add(FenceScope { guard_id: self.id, node, ids, generation });
         let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
         fence.is_complete = answers.len() >= replication.list_node_states().len();
         fence.is_contended = answers.iter().any(|(_, is_drained)| !is_drained);
@@ -169,6 +178,16 @@ impl Drop for WriteGuard {
 }
 
 impl Fence {
+    /// Starts its lease again, and returns whether it still stands at every node. A pause of this node, or
+    /// the restart of another, can have ended it.
+    pub async fn renew_lease(&mut self) -> bool {
+        let replication = &self.maintenance.replication;
+        self.start_time = Instant::now();
+        let answers = SERVICE.call_all_nodes::<bool>(replication, Request::Renew(self.guard_id));
+        let renewal_count = answers.await.iter().filter(|(_, is_renewed)| *is_renewed).count();
+        renewal_count >= replication.list_node_states().len()
+    }
+
     /// Records that the copy is in the catalog of this node. Returns whether no node can have left the fence.
     pub fn record_commit(mut self) -> bool {
         self.is_committed = true;
@@ -183,7 +202,7 @@ impl Drop for Fence {
         self.maintenance.remove_fence(self.guard_id);
         if !self.is_committed {
             let (replication, request) =
-                (self.maintenance.replication.clone(), Request::RemoveFence(self.guard_id));
+                (self.maintenance.replication.clone(), Request::Remove(self.guard_id));
             tokio::spawn(async move { SERVICE.call_all_nodes::<()>(&replication, request).await });
         }
     }
@@ -196,10 +215,11 @@ pub fn register_service(maintenance: &Arc<Maintenance>) {
 
 async fn answer_request(maintenance: Arc<Maintenance>, request: Request) -> SqlResult<Bytes> {
     Ok(match request {
-        Request::AddFence(scope) => {
-            encode_message(&SqlResult::Ok(maintenance.add_fence(scope).await))
+        Request::Add(scope) => encode_message(&SqlResult::Ok(maintenance.add_fence(scope).await)),
+        Request::Renew(guard_id) => {
+            encode_message(&SqlResult::Ok(maintenance.renew_fence(guard_id)))
         }
-        Request::RemoveFence(guard_id) => {
+        Request::Remove(guard_id) => {
             maintenance.remove_fence(guard_id);
             encode_message(&SqlResult::Ok(()))
         }

@@ -1,5 +1,6 @@
 """A table copy neither loses nor undoes another change of its table."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,7 +15,13 @@ from support.large_writes import (
     publish_writes,
     start_clients,
 )
-from support.network_faults import connect_across_partition, heal_partition
+from support.network_faults import (
+    connect_across_partition,
+    drop_packets,
+    heal_cluster,
+    heal_partition,
+    partition_cluster,
+)
 
 
 def count_kept_rows(connection, table_name, condition):
@@ -189,3 +196,35 @@ def test_simultaneous_equal_copies_leave_one_table(start_cluster):
             list(pool.map(lambda connection: is_refused(connection, "COMMIT"), connections))
         publish_writes(*connections)
         assert count_kept_rows(connections[0], "prices", "true") == 100
+
+
+@pytest.mark.parametrize(
+    "statement, listed_statement",
+    [
+        ("TRUNCATE sales", "TRUNCATE"),
+        ("DROP TABLE sales", "DROP TABLE"),
+        (
+            "ALTER TABLE sales SET (retention_column = day, retention_period = '9 years')",
+            "ALTER TABLE SET",
+        ),
+    ],
+    ids=["truncate", "drop", "retention"],
+)
+def test_ddl_at_a_node_that_lacks_the_copy_is_listed(start_cluster, statement, listed_statement):
+    """Only small packets reach n2, so it answers the requests of the copy, but does not receive its commit."""
+    cluster, migrator, _, job = start_clients(start_cluster)
+    comment = os.urandom(100_000).hex()
+    migrator.execute(
+        "CREATE TABLE sales (id int, day date NOT NULL); INSERT INTO sales VALUES (1, current_date)"
+    )
+    publish_writes(migrator)
+    migrator.execute(
+        f"BEGIN; ALTER TABLE sales ALTER id TYPE bigint; COMMENT ON TABLE sales IS '{comment}'"
+    )
+    with drop_packets(f"ip daddr {cluster.nodes[2]['address']} tcp sport != 5433 ip length > 8000"):
+        migrator.execute("COMMIT")
+        partition_cluster(cluster, [2], job, migrator)
+    job.execute(statement)
+    heal_cluster(cluster, job, migrator)
+    [(kind, values)] = fetch_lost_values(migrator)
+    assert (kind, values["statement"]) == ("concurrent_alteration", listed_statement)

@@ -8,6 +8,7 @@ from support.conflicts import fetch_lost_values
 from support.connections import connect_with_token, run_until_visible
 from support.datasets import CREATE_NAMED_PRICES
 from support.network_faults import connect_across_partition, heal_partition
+from support.node_states import wait_for_equal_digests
 from support.renames import (
     ARCHIVE_OLD_ORDERS,
     DROP_OLD_ORDERS,
@@ -305,3 +306,24 @@ def test_policy_after_equal_creations_survives_an_upgrade(start_cluster, alterin
     upgrade_nodes(cluster, 1, 2)
     assert_rows_at_all_nodes(cluster, "SELECT count(*) FROM events", [(2,)])
     assert fetch_value(connect_with_token(cluster, 0), SELECT_POLICY) is not None
+
+
+@pytest.mark.upgrade
+@pytest.mark.parametrize("index", [0, 1], ids=["upgraded", "older"])
+def test_table_copies_during_an_upgrade_leave_equal_replicas(start_cluster, index):
+    cluster = start_previous_cluster(
+        start_cluster,
+        f"CREATE TABLE events (id int PRIMARY KEY, day date NOT NULL, note text) WITH {POLICY}",
+        "INSERT INTO events SELECT id, current_date - 999 * (id = 1)::int FROM generate_series(1, 5001) id",
+    )
+    query = "SELECT count(*), min(id) FROM events"
+    assert_rows_at_all_nodes(cluster, query, [(5000, 2)])
+    upgrade_nodes(cluster, 0)
+    connection = connect_with_token(cluster, index)
+    run_until_visible(connection, "UPDATE events SET note = repeat('x', 8192) || id")
+    run_until_visible(connection, "ALTER TABLE events ALTER id TYPE bigint")
+    wait_for_equal_digests(connection)
+    assert_rows_at_all_nodes(cluster, query, [(5000, 2)])
+    upgrade_nodes(cluster, 1, 2)
+    assert_rows_at_all_nodes(cluster, query, [(5000, 2)])
+    assert_rows_at_all_nodes(cluster, "TABLE system.conflicts", [])

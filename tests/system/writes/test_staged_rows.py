@@ -17,7 +17,7 @@ from support.large_writes import (
     start_clients,
 )
 from support.lost_nodes import remove_dead_nodes
-from support.network_faults import partition_cluster, write_backlog
+from support.network_faults import heal_cluster, partition_cluster, write_backlog
 from support.node_states import wait_for_down_nodes
 
 
@@ -367,3 +367,17 @@ def test_scans_after_a_narrow_update_of_many_rows_read_their_texts(start_cluster
         ),
     ]:
         assert fetch_value(connection, query) == expected, query
+
+
+@pytest.mark.xfail_cases("large", reason="docs/known-issues.md")
+@pytest.mark.parametrize("row_count", [LARGE_ROW_COUNT, SMALL_ROW_COUNT], ids=["large", "small"])
+def test_staged_first_load_keeps_the_rows_beyond_a_network_partition(start_cluster, row_count):
+    cluster, loader, _, till = start_clients(start_cluster)
+    partition_cluster(cluster, [2], till, loader)
+    creation = "CREATE TABLE sales (id int PRIMARY KEY, note text)"
+    till.execute(f"{creation}; INSERT INTO sales VALUES (-1)")
+    loader.execute(
+        f"{creation}; INSERT INTO sales SELECT id, {NOTE} FROM generate_series(1, {row_count}) id"
+    )
+    heal_cluster(cluster, till, loader)
+    assert count_visible_rows(till, "sales") == row_count + 1

@@ -96,7 +96,7 @@ impl Session {
             return Err(build_use_error(&own.table, own.command));
         }
         // DDL applies to the newest definition, so its retry needs no cut.
-        let is_refused = self.scope.catalog.is_some()
+        let is_refused = self.transaction.writes.list_mutations(source.generation).next().is_none()
             || Box::pin(self.wait_until_copy_is_readable(*commit)).await
             || self.are_all_nodes_up();
         if is_refused { Err(build_replacement_error(&source.table_name)) } else { Ok(()) }
@@ -140,6 +140,11 @@ impl Session {
         self.check_rewritten_tables(rewritten).await?;
         if checks_loads {
             wait_for_acknowledged_commits(&self.node.replication, &self.token.vector).await;
+        }
+        if let (Some(fence), Some(first)) = (&mut fence, rewritten.first())
+            && !fence.renew_lease().await
+        {
+            return Err(build_outage_error(first.command));
         }
         let catalog = self.node.replication.get_storage().get_catalog();
         match staged.iter().find(|table| catalog.has_creation(table)) {
