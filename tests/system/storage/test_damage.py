@@ -180,6 +180,18 @@ def test_writes_of_an_irreparable_row_fail_only_its_reads(start_cluster, column_
 
 @DISTRIBUTIONS
 def test_scan_of_a_damaged_page_continues_at_another_replica(start_cluster, distribution):
+    check_scan_of_a_damaged_page(
+        start_cluster, distribution, "SELECT count(DISTINCT payload) FROM files"
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_write_that_scans_a_damaged_page_continues_at_another_replica(start_cluster):
+    statement = "INSERT INTO files SELECT -count(DISTINCT payload), NULL FROM files RETURNING -id"
+    check_scan_of_a_damaged_page(start_cluster, "DISTRIBUTED REPLICATED", statement)
+
+
+def check_scan_of_a_damaged_page(start_cluster, distribution, query):
     cluster, generator = start_cluster(memory_mib=256), random.Random(1)
     cluster.run_statements(f"CREATE TABLE files (id int PRIMARY KEY, payload bytea) {distribution}")
     payloads, writer = [generator.randbytes(64) for _ in range(20_000)], cluster.connect()
@@ -198,7 +210,6 @@ def test_scan_of_a_damaged_page_continues_at_another_replica(start_cluster, dist
         with open(path, "r+b") as file:
             file.seek(file.read().index(payloads[5000]))
             file.write(bytes(64))
-    query = "SELECT count(DISTINCT payload) FROM files"
     assert fetch_rows_or_sqlstate(connect_with_token(cluster, 0), query) == [(20_000,)]
 
 
