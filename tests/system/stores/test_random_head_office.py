@@ -27,7 +27,7 @@ SETUP = (
 INCREMENT = """INSERT INTO counters VALUES (17, %s, 1) ON CONFLICT (store_id, till_id)
     DO UPDATE SET total = counters.total + 1"""
 FIRST_QUERIES = ["SELECT 1", "SELECT count(*) FROM pg_type", "SELECT to_regclass('local.sales')"]
-FAULTS = ["none", "offline", "responses", "stall", "restart", "pause"]
+FAULTS = ["none", "offline", "responses", "stall", "restart", "pause", "partition"]
 # Each runs in turn at the head office. `{0}` is the number of the step.
 CHANGES = [
     ["VACUUM FULL payments", "VACUUM FULL counters"],
@@ -121,6 +121,12 @@ def inject_fault(cluster, store, fault, gateway, stop):
             stop.wait(1.5)
             store.set_links(1 - gateway)
             stop.wait(3)
+    elif fault == "partition":
+        cluster.partition_nodes(gateway)
+        stop.wait(3)
+        store.set_links(1 - gateway)
+        stop.wait(3)
+        cluster.heal_partition()
     stop.wait(2)
     yield
     link.stalls_at_large_request = False

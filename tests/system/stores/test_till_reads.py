@@ -218,3 +218,36 @@ def test_store_reports_a_damaged_entry_that_its_copy_lacks(start_cluster, start_
     store.wait_for_copy_updates()
     assert store.get_status()[3] is None
     assert fetch_value(office, "SELECT error_code FROM system.store_rejections") == "XX001"
+
+
+def test_offline_store_sells_with_any_one_damaged_file(start_cluster, start_store):
+    """Each query is exact, fails, or lacks only a transaction that system.outbox reports."""
+    _, store, office, till = start_shop(start_cluster, start_store)
+    till.execute("INSERT INTO sales VALUES (1, 17)")
+    store.wait_until_forwarded()
+    store.wait_for_copy_updates()
+    store.set_links()
+    till.execute("INSERT INTO sales VALUES (2, 17)")
+    assert list_sale_ids(till, "local.sales") == [1, 2]
+    store.kill()
+    backup_directory = store.directory / "backup"
+    shutil.copytree(store.data_directory, backup_directory)
+    paths = [path for path in sorted(backup_directory.rglob("*")) if path.is_file()]
+    for path in paths:
+        contents = bytearray(path.read_bytes())
+        if not contents.strip(b"\0"):
+            continue
+        contents[len(contents.rstrip(b"\0")) - 1] ^= 1
+        store.kill()
+        shutil.rmtree(store.data_directory)
+        shutil.copytree(backup_directory, store.data_directory)
+        (store.data_directory / path.relative_to(backup_directory)).write_bytes(contents)
+        till = store.start()
+        till.execute("INSERT INTO sales VALUES (3, 17) ON CONFLICT DO NOTHING")
+        with suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            sale_ids = list_sale_ids(till, "local.sales")
+            is_reported = "damaged" in (store.get_status()[3] or "")
+            assert sale_ids == [1, 2, 3] or (is_reported and sale_ids == [1, 3]), path
+    store.set_links(0)
+    store.wait_until_forwarded()
+    assert 3 in list_sale_ids(office)

@@ -26,6 +26,8 @@ use crate::message::{Batch, BootId, UNKNOWN_CUT, append_checksum, encode_value, 
 const DIRECTORY: &str = "outbox";
 /// Holds the format version and the id of the store.
 const IDENTITY_FILE: &str = "outbox/identity";
+/// Holds the same with a checksum, which tells a damaged digit from another store.
+const CHECKED_IDENTITY_FILE: &str = "outbox/identity.checked";
 /// Holds a sequence, a cut of the cluster that has the entries up to it, and a checksum.
 const RELEASED_CUT_FILE: &str = "outbox/released_cut";
 const FORMAT_VERSION: u32 = 1;
@@ -399,16 +401,26 @@ fn check_identity(file_system: &dyn FileSystem, store_id: i32) -> SqlResult<()> 
         Err(error) if matches!(error.kind(), NotFound | InvalidData) => String::new(),
         result => result?.escape_ascii().to_string(),
     };
+    let checked = append_checksum(expected.clone().into_bytes());
+    let is_confirmed =
+        file_system.read_file(Path::new(CHECKED_IDENTITY_FILE)).is_ok_and(|bytes| bytes == checked);
     let fields = stored.strip_prefix("format ").and_then(|rest| rest.split_once(" of store "));
     match fields.map(|(version, id)| (version.parse::<u32>(), id.parse::<i32>())) {
-        _ if stored == expected => Ok(()),
-        Some((Ok(_), Ok(_))) => {
+        _ if stored == expected => {}
+        Some((Ok(_), Ok(_))) if !is_confirmed => {
             let message =
                 format!("{IDENTITY_FILE} says \"{stored}\", but \"{expected}\" is expected");
-            Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        _ => Ok(file_system.replace_file(Path::new(IDENTITY_FILE), expected.as_bytes())?),
+        _ => file_system.replace_file(Path::new(IDENTITY_FILE), expected.as_bytes())?,
     }
+    // A store with a full disk must still start.
+    if !is_confirmed
+        && let Err(error) = file_system.replace_file(Path::new(CHECKED_IDENTITY_FILE), &checked)
+    {
+        tracing::warn!(%error, file = CHECKED_IDENTITY_FILE, "cannot copy the identity");
+    }
+    Ok(())
 }
 
 fn build_path(first_sequence: u64, boot_id: BootId) -> PathBuf {
@@ -475,7 +487,7 @@ mod tests {
         outbox.release_entries(4).unwrap();
         let outbox = start_boot(&file_system, 1);
         assert_eq!(list_sequences(&outbox.read_batch(0, NO_OMISSION).unwrap()), [5]);
-        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 2);
+        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 3);
     }
 
     #[test]
