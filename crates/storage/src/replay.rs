@@ -121,7 +121,7 @@ impl KeyState {
             }
             (Action::Update(_) | Action::Upsert(..), Some(current))
                 if let Some(stamps) = &self.stamps
-                    && stamps.is_foreign_row(commit.id, schema, current) =>
+                    && stamps.is_foreign_row(commit, schema, current) =>
             {
                 let kind = ConflictKind::MissingRow;
                 Some(ReplayConflict::from_ignored_operation(kind, schema, action, row))

@@ -39,6 +39,8 @@ pub enum MetadataTag {
     ExclusiveTable = 80,
     /// The names and column ids that a restored table had in the cluster of its backup.
     FormerIdentity = 147,
+    /// The values that mark the rows which a store may update.
+    CheckedOwners = 148,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

@@ -3,9 +3,12 @@
 //! Two gateways can commit one transaction, if a network partition separates them or one is paused. So a
 //! gateway writes an [`Operation::Stamp`](crate::Operation::Stamp) before the transaction's operations on each key.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, MetadataField, MetadataTag, TableId};
+use crate::hash::hash_key;
+use crate::{ColumnId, MetadataField, MetadataTag, TableId, TableSchema, Value};
 
 /// One process of one store. A restored disk reuses sequences, but no `boot_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +49,32 @@ pub struct ExclusiveTable(pub TableId);
 
 impl MetadataField for ExclusiveTable {
     const TAG: MetadataTag = MetadataTag::ExclusiveTable;
+}
+
+/// The owners of the rows that a gateway has found to be its store's, for the tables without a
+/// [`Stamp::store_column`]. An update of the commit applies only to a row that has one of them.
+///
+/// Each entry has the columns that a filter compares with the store, and the hashes of their values.
+#[derive(Default, Serialize, Deserialize)]
+pub struct CheckedOwners(pub BTreeMap<Vec<ColumnId>, BTreeSet<u64>>);
+
+impl MetadataField for CheckedOwners {
+    const TAG: MetadataTag = MetadataTag::CheckedOwners;
+}
+
+impl CheckedOwners {
+    /// Returns the hash of `columns` in `row`, unless `schema` lacks one of them.
+    pub fn hash_owner(columns: &[ColumnId], schema: &TableSchema, row: &[Value]) -> Option<u64> {
+        let values = columns.iter().map(|&id| row.get(schema.find_column_by_id(id)?));
+        values.collect::<Option<Vec<_>>>().map(hash_key)
+    }
+
+    /// Returns whether `row` of the table with `schema` has an owner that the gateway has not checked.
+    pub fn excludes_row(&self, schema: &TableSchema, row: &[Value]) -> bool {
+        self.0.iter().any(|(columns, hashes)| {
+            Self::hash_owner(columns, schema, row).is_some_and(|hash| !hashes.contains(&hash))
+        })
+    }
 }
 
 impl Stamp {

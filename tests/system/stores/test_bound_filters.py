@@ -210,3 +210,22 @@ def test_sale_reaches_the_column_that_had_its_name_at_the_swap(start_cluster, st
     store.wait_until_forwarded()
     query = "SELECT shop_id, store_id FROM sales WHERE sale_id = 3"
     assert fetch_rows(cluster.connect(), query) == [(17, 18)]
+
+
+def test_store_updates_its_rows_under_a_filter_without_a_store_column(start_cluster, start_store):
+    cluster = start_sales_cluster(
+        start_cluster,
+        "ALTER TABLE sales ADD pickup_id numeric(6) DEFAULT 17",
+        format_publication("store_id = current_store() OR pickup_id = current_store()"),
+    )
+    store = start_store(cluster, "INSERT, UPDATE ON sales")
+    store.set_links()
+    till = store.connect()
+    till.execute("INSERT INTO sales (sale_id, store_id, pickup_id) VALUES (3, 17, NULL)")
+    till.execute("UPDATE sales SET pickup_id = 19 WHERE sale_id = 1")
+    till.execute("UPDATE sales SET kind = 'milk'")
+    store.set_links(0)
+    store.wait_until_forwarded()
+    office = cluster.connect()
+    assert fetch_rows(office, "SELECT kind, count(*) FROM sales GROUP BY 1") == [("milk", 3)]
+    assert count_problems(office) == (0, 0)

@@ -66,11 +66,15 @@ def check_store_cannot_update_a_foreign_row(start_cluster, start_till, column_ty
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="only an integer column identifies the store")
 def test_store_cannot_update_the_row_of_another_store(start_cluster, start_till):
     check_store_cannot_update_a_foreign_row(
         start_cluster, start_till, "numeric(6, 0)", "store_id = current_store()"
     )
+
+
+def test_store_cannot_update_the_row_of_another_store_under_an_in_list(start_cluster, start_till):
+    condition = "store_id IN (current_store(), 0)"
+    check_store_cannot_update_a_foreign_row(start_cluster, start_till, "int", condition)
 
 
 def test_store_cannot_update_the_row_of_another_store_control(start_cluster, start_till):

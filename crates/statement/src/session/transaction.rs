@@ -322,10 +322,7 @@ impl Session {
             let mut request = commit
                 .build_request(&reader, &mut self.read_set, self.client, &mut self.token)
                 .await;
-            if let Some((read_cut, receipts)) = store_scope.forwarded_read_cut {
-                request.read_cut = Some(read_cut);
-                request.metadata.insert_field(&receipts);
-            }
+            store_scope.complete_request(&mut request);
             if self.node.replication.get_network().is_version_common(9) {
                 commit.add_rule_fields(&mut request);
             }

@@ -11,9 +11,13 @@ use itertools::Itertools;
 use rumordb_catalog::CatalogTable;
 use rumordb_store::transaction::{Write, WriteKind, WriteTarget, WrittenRow, parse_value};
 use rumordb_transaction::{RowReservation, apply_operation};
-use rumordb_types::{Assignment, ColumnId, Operation, SqlError, SqlResult, SqlState, Stamp, Value};
+use rumordb_types::{
+    Assignment, CheckedOwners, ColumnId, Operation, SqlError, SqlResult, SqlState, Stamp,
+    TableSchema, Value,
+};
 
 use super::commit_groups::Entry;
+use super::filter::Filter;
 use super::publication::{LOOKUP_TIMEOUT, list_published_columns};
 use super::validation::{Resolution, Validator};
 use crate::plan::check::{Condition, compute_increment_bounds};
@@ -249,7 +253,21 @@ impl Validator {
         for rows in checked_rows.chunks(ROWS_PER_CHECK) {
             self.check_filter(session, index, &build_batch(&columns, rows)?).await?;
         }
+        if store_column.is_none() && node.replication.get_network().is_version_common(9) {
+            record_owners(&mut session.scope.store.checked_owners, schema, filter, &checked_rows);
+        }
         Ok(())
+    }
+}
+
+/// Adds the owners of `rows`, which `filter` selects. A concurrent insert can give their keys to another store.
+fn record_owners(owners: &mut CheckedOwners, schema: &TableSchema, filter: &Filter, rows: &[Row]) {
+    let indices = filter.owner_columns.iter().filter_map(|name| schema.find_column_by_name(name));
+    let indices = indices.collect_vec();
+    if indices.iter().any(|index| !schema.primary_key.contains(index)) {
+        let columns = indices.into_iter().map(|index| schema.columns[index].id).collect_vec();
+        let hashes = rows.iter().filter_map(|row| CheckedOwners::hash_owner(&columns, schema, row));
+        owners.0.entry(columns.clone()).or_default().extend(hashes);
     }
 }
 

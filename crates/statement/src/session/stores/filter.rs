@@ -4,7 +4,7 @@
 //! of `AND`, `OR` and `NOT` that reads the time has the value that lets the row pass. Only the binder knows
 //! whether an operand does, because a function or a literal such as `'today'` can.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -52,6 +52,8 @@ pub(super) struct Filter {
     pub time_conditions: Vec<String>,
     /// Whether any condition calls `current_store()`.
     pub depends_on_store: bool,
+    /// The names of the columns in the operands that call it.
+    pub owner_columns: BTreeSet<String>,
     /// The zone in which the conditions are evaluated, unless it is UTC.
     pub time_zone: Option<String>,
     /// The SQL functions at any depth, by their full names.
@@ -251,6 +253,7 @@ impl<'a> FilterBinder<'a> {
                 && let Some(column) = match_store_column(condition)
             {
                 find_visible_column(&self.table.schema, &column)?;
+                self.filter.owner_columns.insert(column.clone());
                 (self.filter.store_column, self.filter.store_condition) =
                     (Some(column), Some(text));
                 continue;
@@ -296,8 +299,8 @@ impl<'a> FilterBinder<'a> {
         let (functions, filter) = (&bound.relations.views, &mut self.filter);
         filter.functions.extend(functions.iter().map(|entry| (entry.name.clone(), entry.clone())));
         let schema = &self.table.schema;
-        let names = list_column_references(operand).into_values().unique();
-        let columns = names.filter_map(|name| schema.find_column_by_name(&name));
+        let names = BTreeSet::from_iter(list_column_references(operand).into_values());
+        let columns = names.iter().filter_map(|name| schema.find_column_by_name(name));
         let types = columns.map(|index| schema.columns[index].column_type.to_arrow()).collect_vec();
         // A write would escape the part of such an operand that is not about the time.
         let reads_store = syntax::contains_expression(operand, is_store_call);
@@ -305,6 +308,7 @@ impl<'a> FilterBinder<'a> {
             && (reads_store || !functions.is_empty() && types.len() > 1);
         let session_function = bound.session_function.as_deref();
         let reads_time = session_function.is_some_and(|name| CLOCK_FUNCTIONS.contains(&name));
+        filter.owner_columns.extend(names.into_iter().filter(|_| reads_store));
         let feature = match session_function {
             _ if functions.iter().any(|entry| entry.is_temporary()) => {
                 "a temporary function".into()
