@@ -94,7 +94,7 @@ impl Session {
 
     /// Returns the name and the stored tables of each publication.
     async fn list_publications(&mut self) -> SqlResult<Vec<(String, String)>> {
-        if !self.has_store_tables() {
+        if self.get_transaction_catalog().find_relation_in(STORE_SCHEMA, "publications").is_none() {
             return Ok(Vec::new());
         }
         let rows = self.query_rows("SELECT name, tables FROM rumordb_stores.publications", &[]);
@@ -135,7 +135,10 @@ impl Session {
             publications?
         } else {
             let mut session = Self::start_internal(self.node.clone())?;
-            session.join_token(&self.token);
+            // Commits that a network partition hides must not refuse the statement.
+            if self.list_unreachable_commits().is_empty() {
+                session.join_token(&self.token);
+            }
             session.list_publications().await?
         };
         for (name, text) in publications {
