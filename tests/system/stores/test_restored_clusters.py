@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 
 import psycopg
+import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.loading import restore_backup, write_backup
 from support.stores import wait_for_rows
@@ -240,3 +241,28 @@ def test_offline_sale_reaches_its_renamed_column_after_a_restore_control(
     start_cluster, start_store, tmp_path
 ):
     check_sale_reaches_its_renamed_column(start_cluster, start_store, tmp_path, is_restored=False)
+
+
+@pytest.mark.parametrize("keeps_keys", [False, True], ids=["new_keys", "same_keys"])
+def test_restored_cluster_lists_the_sales_that_it_lacks(
+    start_cluster, start_store, tmp_path, keeps_keys
+):
+    cluster = start_cluster(1)
+    store = start_selling_store(cluster, start_store)
+    write_backup(cluster, tmp_path / "backup")
+    till = store.connect()
+    for sale_id in (2, 3):
+        till.execute(f"INSERT INTO sales VALUES ({sale_id}, 17, 100)")
+    store.wait_until_forwarded()
+    cluster.kill_nodes()
+    till.execute("INSERT INTO sales VALUES (4, 17, 100)")
+    if keeps_keys:
+        erase_cluster_and_restore(cluster, tmp_path / "backup")
+    else:
+        cluster = start_cluster(1)
+        restore_backup(cluster, tmp_path / "backup")
+        store.set_gateways(cluster)
+    office = cluster.connect()
+    wait_for_rows(office, "SELECT sale_id FROM sales ORDER BY 1", [(1,), (4,)])
+    query = "SELECT store_id, error_code, left(reason, 19) FROM system.store_rejections"
+    assert fetch_rows(office, query) == [(17, "58R01", "transactions 2 to 3")]

@@ -29,7 +29,7 @@ use super::definitions::{Quorum, reaches_majority};
 use super::publication::Publication;
 use super::receipts::BootProgress;
 use super::validation::{Rejection, TableWrites, ValidWrites, Validator, is_size_error};
-use super::{collect_commits, get_store_table, resolve_replicated_cut};
+use super::{collect_commits, get_store_table, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
@@ -129,6 +129,15 @@ impl Forwarder {
         let mut publication =
             Publication::read(&node, self.store_id, self.publication.take()).await?;
         let mut receipt = self.take_receipt_row(&batch, &publication).await?;
+        if let Some(text) = batch.predecessor_cut.as_deref()
+            && parse_comparable_cut(&node, Some(text))?.is_none()
+        {
+            let first_sequence =
+                batch.entries.first().map(|(sequence, _)| sequence.saturating_sub(1));
+            let released_sequence =
+                first_sequence.unwrap_or(batch.end_sequence.min(i64::MAX as u64));
+            self.session.report_missing_entries(self.store_id, released_sequence).await?;
+        }
         let replicated_cut = self.confirm_batches(&mut receipt)?;
         let has_entries = !batch.entries.is_empty();
         batch.entries.retain(|(sequence, _)| *sequence > receipt.progress.applied_sequence);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 use rumordb_store::message::BootId;
-use rumordb_types::{Seals, SqlError, SqlResult, Value, VersionVector};
+use rumordb_types::{Seals, SqlError, SqlResult, SqlState, Value, VersionVector};
 
 use crate::session::Session;
 
@@ -67,6 +67,27 @@ impl Session {
             progress.add_receipt(receipt, commits, view.get_seals());
         }
         Ok(stores)
+    }
+
+    /// Commits a rejection if `store_id` has released its entries up to `released_sequence`, and no receipt has
+    /// the last of them. They were forwarded to a former cluster after the backup that this one has restored.
+    pub(super) async fn report_missing_entries(
+        &mut self,
+        store_id: i32,
+        released_sequence: u64,
+    ) -> SqlResult<()> {
+        let sql = format!(
+            "INSERT INTO rumordb_stores.store_rejections \
+             SELECT {store_id}, 0, {released_sequence}, now(), '{}', \
+                 'transactions ' || (last_sequence + 1) || ' to {released_sequence} of the store were \
+                 forwarded to a former cluster, and this one lacks them', false, '-- not stored' \
+             FROM (SELECT coalesce(max(applied_sequence), 0) FROM rumordb_stores.receipts \
+                 WHERE store_id = {store_id}) AS progress (last_sequence) \
+             WHERE last_sequence < {released_sequence} ON CONFLICT DO NOTHING",
+            SqlState::DATA_UNAVAILABLE
+        );
+        self.run_sql(&sql, &[]).await?;
+        self.commit_implicit_transaction().await
     }
 }
 
