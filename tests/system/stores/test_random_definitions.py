@@ -10,7 +10,7 @@ import random
 import pytest
 from support.cluster import fetch_rows
 from support.loading import back_up_and_restore
-from support.stores import count_problems, wait_for_rows
+from support.stores import wait_for_rows
 
 STORE_IDS = (17, 18)
 STEP_COUNT = 30
@@ -157,7 +157,8 @@ class Chain:
         query = f"SELECT {', '.join(self.columns)} FROM {{}} ORDER BY 1"
         with self.cluster.connect() as office:
             assert fetch_rows(office, query.format(self.get_table())) == sorted(self.rows)
-            assert count_problems(office) == (0, 0)
+            assert fetch_rows(office, "TABLE system.conflicts") == []
+            assert fetch_rows(office, "TABLE system.store_rejections") == []
         for store_id, store in self.stores.items():
             rows = [
                 row for row in self.rows if row[1] == store_id and row[2] != self.unlisted_digit
