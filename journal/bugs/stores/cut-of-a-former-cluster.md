@@ -6,7 +6,7 @@
 
 **Cause.** The cut had a valid signature, but named a base that was lost with the disks. An unknown base counted as a temporary state.
 
-**Fix.** A base is used only once all members have stored it. So a node that is ready, and to which all members have answered, treats a cut with an unknown base as that of another cluster.
+**Fix.** A base is used only once all members have stored it. So a node that is ready, and to which all members have answered, treats a cut or a session token with an unknown base as that of another cluster.
 A former cut without a base names origins that the cluster seals, which already worked.
 
 **Rejected.** Deriving the signing key from a nonce of the restore would also invalidate the tokens of the clients that the target cluster already has, and a node without the catalog could verify no token.

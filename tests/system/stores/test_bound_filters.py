@@ -229,3 +229,14 @@ def test_store_updates_its_rows_under_a_filter_without_a_store_column(start_clus
     office = cluster.connect()
     assert fetch_rows(office, "SELECT kind, count(*) FROM sales GROUP BY 1") == [("milk", 3)]
     assert count_problems(office) == (0, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="a copy of a table counts as a removal of its late writes")
+def test_copy_of_a_renamed_table_lists_no_sale(start_cluster, start_store):
+    cluster = start_sales_cluster(start_cluster, format_publication("store_id = current_store()"))
+    store = start_store(cluster, "INSERT ON sales")
+    cluster.run_statements("ALTER TABLE sales RENAME TO sale_lines")
+    store.connect().execute("INSERT INTO sales VALUES (3, 17)")
+    store.wait_until_forwarded()
+    cluster.run_statements("ALTER TABLE sale_lines ALTER sale_id TYPE bigint")
+    assert count_problems(cluster.connect()) == (0, 0)

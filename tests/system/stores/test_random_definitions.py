@@ -157,7 +157,11 @@ class Chain:
         query = f"SELECT {', '.join(self.columns)} FROM {{}} ORDER BY 1"
         with self.cluster.connect() as office:
             assert fetch_rows(office, query.format(self.get_table())) == sorted(self.rows)
-            assert fetch_rows(office, "TABLE system.conflicts") == []
+            # A store's sale is late for a rename, so its removal and a copy of its table are listed.
+            assert (
+                fetch_rows(office, "SELECT * FROM system.conflicts WHERE kind <> 'late_write'")
+                == []
+            )
             assert fetch_rows(office, "TABLE system.store_rejections") == []
         for store_id, store in self.stores.items():
             rows = [

@@ -7,8 +7,13 @@ from contextlib import suppress
 import psycopg
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
+from support.connections import capture_error
 from support.loading import restore_backup, write_backup
 from support.stores import wait_for_rows
+
+
+def get_sqlstate(connection, statement):
+    return getattr(capture_error(connection, statement), "sqlstate", None)
 
 
 def poll_rows(connection, query, expected_rows, timeout_seconds):
@@ -74,12 +79,16 @@ def check_store_continues_after_a_restore(
         retire_origins(cluster)
     store = start_selling_store(cluster, start_store)
     write_backup(cluster, tmp_path / "backup")
+    cut = fetch_value(cluster.connect(), "SELECT rumordb.current_cut()")
     cluster.kill_nodes()
     till, expected = store.connect(), [(1,), (2,)]
     till.execute("INSERT INTO sales VALUES (2, 17, 200)")
     erase_cluster_and_restore(cluster, tmp_path / "backup")
     actual = poll_rows(cluster.connect(), "SELECT sale_id FROM sales ORDER BY 1", expected, 90)
     assert actual == expected, fetch_rows(till, "SELECT pending_count, error FROM system.outbox")
+    office, query = cluster.connect(), f"SELECT * FROM rumordb.changes('sales', '{cut}')"
+    wait_until(lambda: get_sqlstate(office, query) == "72000", 60, "the former cut is outdated")
+    assert get_sqlstate(office, f"SET rumordb.session_token = '{cut}'") in (None, "22023")
 
 
 def test_store_continues_after_a_restore_with_the_same_keys(start_cluster, start_store, tmp_path):

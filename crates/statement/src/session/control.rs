@@ -10,6 +10,7 @@ use rumordb_sql::ResultColumn;
 use rumordb_transaction::{decode_token, encode_token};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value, VersionVector};
 
+use super::changes::expand_issued_cut;
 use super::settings::{ROLE, SESSION_AUTHORIZATION};
 use super::transaction::ScopedSettings;
 use super::{Outcome, RowSource, Rows, Session, Settings};
@@ -261,7 +262,13 @@ impl Session {
     /// Joins the token `text` with the session's own, and makes the session a client of its own.
     fn set_session_token(&mut self, text: &str, is_local: bool) -> SqlResult<()> {
         let (cut, changes) = decode_token(&self.node.token_key, text)?;
-        let cut = self.node.replication.expand_cut(&cut)?;
+        let cut = expand_issued_cut(&self.node, &cut).map_err(|error| match error.state {
+            SqlState::SNAPSHOT_TOO_OLD => SqlError::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("invalid value for parameter \"{SESSION_TOKEN}\": a former cluster with the same keys has issued it"),
+            ),
+            _ => error,
+        })?;
         if self.transaction.cut.as_ref().is_some_and(|fixed| !fixed.vector.covers(&cut.vector)) {
             let message =
                 format!("{SESSION_TOKEN} must be set before the first read of a transaction");
