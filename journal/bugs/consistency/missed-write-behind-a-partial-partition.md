@@ -14,3 +14,5 @@ make the entry of an idle connection dormant, and a commit skips the dormant ent
 
 **Test.** `test_pool_keeps_its_writes_in_order_behind_a_partial_partition` repeats that topology with first commits and with idle connections, and
 misses no write. An independent test had missed none in 96 tries before this fix.
+
+That test also passes on commit 465115b8, so it confirms neither candidate.
