@@ -222,7 +222,7 @@ impl Endpoint {
                 }
                 Handshake::Cancel(transport, request) => {
                     if let Some(key) = request.secret_key.as_i32() {
-                        self.node.connections.cancel_statement(request.pid, key);
+                        self.node.cancel_statement(request.pid, key).await;
                     }
                     return transport.close_stream().await;
                 }

@@ -37,7 +37,6 @@ def check_cancel_request(cluster, target_index):
             connection.execute("SELECT max(md5(id::text)) FROM generate_series(1, 10000000000) id")
 
 
-@pytest.mark.xfail(strict=True, reason="a node does not forward cancel requests")
 def test_cancel_request_through_a_load_balancer_cancels_the_query(start_cluster):
     """If the Service of packaging/kubernetes/rumordb.yaml gets `sessionAffinity: ClientIP` instead, remove this test."""
     check_cancel_request(start_cluster(3), target_index=1)

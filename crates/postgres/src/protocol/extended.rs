@@ -69,6 +69,8 @@ pub(super) struct DescribedStatement {
 
 pub(super) struct Portal {
     statement: Arc<DescribedStatement>,
+    /// The columns that the client expects.
+    columns: Option<Arc<[ResultColumn]>>,
     result_formats: Vec<Format>,
     state: PortalState,
     /// The open savepoints that are older than the portal, or than its query if that has started.
@@ -268,10 +270,13 @@ impl Connection {
                 zone,
             )?);
         }
-        let result_formats = match columns {
-            Some(columns) => Format::expand_codes(&bind.result_column_format_codes, columns.len())?,
-            None => Vec::new(),
-        };
+        let result_formats =
+            match self.find_fetched_columns(&statement).as_ref().or(columns.as_ref()) {
+                Some(columns) => {
+                    Format::expand_codes(&bind.result_column_format_codes, columns.len())?
+                }
+                None => Vec::new(),
+            };
         let name = bind.portal_name.unwrap_or_default();
         if !name.is_empty() && self.namespace.portals.contains_key(&name) {
             let message = format!("portal \"{name}\" already exists");
@@ -282,6 +287,7 @@ impl Connection {
         let memory = &self.session.get_node().statement_memory;
         let portal = Portal {
             _reservation: self.namespace.reserve_memory(memory, &name, byte_count, None)?,
+            columns: columns.clone(),
             statement,
             result_formats,
             state: PortalState::Bound(arguments),
@@ -293,24 +299,50 @@ impl Connection {
 
     pub(super) fn handle_describe(&mut self, describe: Describe) -> ProtocolResult<()> {
         let name = describe.name.unwrap_or_default();
-        let (statement, formats) = if describe.target_type == TARGET_TYPE_BYTE_PORTAL {
+        let (columns, formats) = if describe.target_type == TARGET_TYPE_BYTE_PORTAL {
             if let Some(columns) = self.session.find_cursor_columns(&name) {
                 return Ok(self.transport.write_message(build_row_description(&columns, &[]))?);
             }
-            let portal = self.namespace.portals.get(&name);
+            let portal = self
+                .namespace
+                .portals
+                .get(&name)
+                .filter(|portal| matches!(portal.state, PortalState::Bound(_)));
+            let fetched_columns =
+                portal.and_then(|portal| self.find_fetched_columns(&portal.statement));
+            let portal = self.namespace.portals.get_mut(&name);
             let portal = portal.ok_or_else(|| build_portal_error(&name))?;
-            (&portal.statement, portal.result_formats.as_slice())
+            portal.columns = fetched_columns.or(portal.columns.take());
+            (&portal.columns, portal.result_formats.as_slice())
         } else {
             let statement = self.namespace.get_statement(&name)?;
             let parameters = statement.description.parameters.iter();
             let oids = parameters.map(|parameter| parameter.oid).collect();
             self.transport.write_message(ParameterDescription::new(oids))?;
-            (statement, [].as_slice())
+            (&statement.description.columns, [].as_slice())
         };
-        Ok(match &statement.description.columns {
+        Ok(match columns {
             Some(columns) => self.transport.write_message(build_row_description(columns, formats)),
             None => self.transport.write_message(NoData::new()),
         }?)
+    }
+
+    /// Returns the columns of the open cursor that `statement` reads. Another one can have had its name at the `Parse`.
+    fn find_fetched_columns(&self, statement: &DescribedStatement) -> Option<Arc<[ResultColumn]>> {
+        let fetch = statement.statement.get_fetch_statement().filter(|fetch| fetch.returns_rows)?;
+        self.session.find_cursor_columns(&fetch.cursor_name)
+    }
+
+    fn build_portal_encoder(
+        &self,
+        portal: &Portal,
+        columns: &[ResultColumn],
+    ) -> SqlResult<RowEncoder> {
+        let (described_columns, zone) = (
+            portal.columns.as_deref().unwrap_or_default(),
+            self.session.get_settings().get_time_zone(),
+        );
+        RowEncoder::for_portal(described_columns, columns, &portal.result_formats, zone)
     }
 
     pub(super) async fn handle_execute(&mut self, execute: Execute) -> ProtocolResult<()> {
@@ -318,6 +350,12 @@ impl Connection {
         let mut portal =
             self.namespace.portals.remove(&name).ok_or_else(|| build_portal_error(&name))?;
         self.start_statement();
+        // A driver repeats a statement whose result type has changed, so a `FETCH` must fail before it takes rows.
+        if let PortalState::Bound(_) = portal.state
+            && let Some(columns) = self.find_fetched_columns(&portal.statement)
+        {
+            self.build_portal_encoder(&portal, &columns)?;
+        }
         if let PortalState::Bound(arguments) = &mut portal.state {
             let outcome = self
                 .execute_statement(&portal.statement.statement, std::mem::take(arguments))
@@ -436,7 +474,9 @@ impl Connection {
             Outcome::Rows(rows) => {
                 let reads = self.session.take_query_reads();
                 let described_columns = description.columns.as_deref().unwrap_or_default();
-                if !have_equal_names(described_columns, &rows.columns) {
+                if !have_equal_names(described_columns, &rows.columns)
+                    && statement.get_fetch_statement().is_none()
+                {
                     // An argument can change the name of a column too, so only a new description tells.
                     let oids: Vec<_> =
                         description.parameters.iter().map(|parameter| parameter.oid).collect();
@@ -453,12 +493,7 @@ impl Connection {
                         .into());
                     }
                 }
-                let encoder = RowEncoder::for_portal(
-                    described_columns,
-                    &rows.columns,
-                    &portal.result_formats,
-                    self.session.get_settings().get_time_zone(),
-                )?;
+                let encoder = self.build_portal_encoder(portal, &rows.columns)?;
                 PortalState::Started(
                     RowCursor::start(self.session.get_node(), rows, encoder),
                     reads,

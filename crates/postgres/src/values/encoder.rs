@@ -72,9 +72,11 @@ impl RowEncoder {
             is_compatible.then(|| ResultColumn { type_oid: described.type_oid, ..actual.clone() })
         };
         let types: Option<Vec<_>> = described.iter().zip(actual).map(choose_type).collect();
-        let types = types.filter(|_| described.len() == actual.len()).ok_or_else(|| {
-            SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, super::CHANGED_RESULT_TYPE_MESSAGE)
-        })?;
+        let types = types
+            .filter(|_| described.len() == actual.len() && formats.len() == actual.len())
+            .ok_or_else(|| {
+                SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, super::CHANGED_RESULT_TYPE_MESSAGE)
+            })?;
         Ok(Self {
             columns: types.into_iter().zip(formats.iter().copied()).collect(),
             copy_format: None,

@@ -168,7 +168,7 @@ impl ConnectionRegistry {
     }
 
     /// Cancels the running statement of the connection with `process_id`, if it has `cancel_key`.
-    pub fn cancel_statement(&self, process_id: i32, cancel_key: i32) {
+    pub(super) fn cancel_statement(&self, process_id: i32, cancel_key: i32) {
         if let Some(connection) = self.0.lock().by_process_id.get(&process_id)
             && connection.cancel_key == cancel_key
         {

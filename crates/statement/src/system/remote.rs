@@ -57,6 +57,8 @@ enum Request {
         filter: WriteFilter,
         cut_timeout: Duration,
     },
+    /// The process id and the secret key of a cancel request. It needs protocol version 9.
+    CancelStatement(i32, i32),
 }
 
 /// Answers the requests of this module at `node`.
@@ -131,6 +133,21 @@ pub async fn signal_connection(
             let name = get_node_name(&replication.get_network().get_layout(), node);
             let message = format!("cannot signal connection {process_id} at node {name}: {error}");
             Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message))
+        }
+    }
+}
+
+impl Node {
+    /// Cancels the running statement of the connection with `process_id` and `cancel_key` at any node.
+    /// A cancel request is a connection of its own, which a load balancer can send to another node.
+    pub async fn cancel_statement(&self, process_id: i32, cancel_key: i32) {
+        let (node, network) = (get_connection_node(process_id), self.replication.get_network());
+        if node == network.get_node_id() {
+            self.connections.cancel_statement(process_id, cancel_key);
+        } else if network.get_protocol_version(node) >= Some(9) {
+            let request = Request::CancelStatement(process_id, cancel_key);
+            // The protocol has no response to a cancel request.
+            let _ = SERVICE.call_node::<()>(&self.replication, node, &request).await;
         }
     }
 }
@@ -291,6 +308,10 @@ async fn answer_request(node: Arc<Node>, request: Request) -> SqlResult<Bytes> {
         }
         Request::SignalConnection(process_id, signal, filter) => {
             Ok(encode_message(&node.connections.signal_connection(process_id, signal, filter)))
+        }
+        Request::CancelStatement(process_id, cancel_key) => {
+            node.connections.cancel_statement(process_id, cancel_key);
+            Ok(encode_message(&SqlResult::Ok(())))
         }
         Request::CheckMemoryPressure => {
             let usage = node.engine.get_executor().get_resource_usage();
