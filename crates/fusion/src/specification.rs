@@ -3,10 +3,12 @@
 //! Expressions name a column of the scanned table without a qualifier, and an output of a lookup
 //! with that lookup's qualifier.
 
+use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Metadata};
-use datafusion::common::{Column, DFSchema, Result, TableReference};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, TableReference};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
@@ -278,8 +280,32 @@ pub(crate) static FUNCTION_CONTEXT: LazyLock<TaskContext> =
     LazyLock::new(|| TaskContext::from(&rumordb_sql::build_session_state()));
 
 /// A deterministic expression whose operands are already coerced to their types.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Eq)]
 pub(crate) struct Expression(pub Expr);
+
+impl Expression {
+    fn list_literal_types(&self) -> Vec<DataType> {
+        let mut types = Vec::new();
+        let _ = self.0.apply(|part| {
+            types.extend(part.as_literal().map(ScalarValue::data_type));
+            Ok(TreeNodeRecursion::Continue)
+        });
+        types
+    }
+}
+
+/// DataFusion takes a `TIMESTAMP` and a `TIMESTAMPTZ` with one number of microseconds as equal.
+impl PartialEq for Expression {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0 && self.list_literal_types() == other.list_literal_types()
+    }
+}
+
+impl Hash for Expression {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.hash(state);
+    }
+}
 
 impl Serialize for Expression {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

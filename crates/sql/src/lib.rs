@@ -35,6 +35,7 @@ pub use binder::long_array::MAX_EXPANDED_ARRAY_LENGTH;
 pub use binder::naming::{
     derive_column_name, is_default_collation, is_keyword_function, normalize_identifier,
 };
+pub use binder::repeated_query::mark_as_repeated;
 pub use binder::set_function::is_set_function_name;
 pub use binder::sql_function::{FunctionBody, FunctionParameter, SqlFunction};
 pub use binder::{set_query_time, set_query_zone};

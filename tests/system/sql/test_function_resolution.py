@@ -1,5 +1,6 @@
 """A call runs the function that its author meant."""
 
+import psycopg
 import pytest
 from support.connections import execute_unless_unsupported
 
@@ -28,7 +29,6 @@ MAXIMUM_FUNCTION = (
 )
 
 
-@pytest.mark.xfail(strict=True, reason="a built-in function always wins")
 def test_defined_function_with_exact_types_precedes_a_builtin_that_needs_a_cast(
     unprepared_connection,
 ):
@@ -41,7 +41,6 @@ def test_defined_function_with_exact_types_precedes_a_builtin_that_needs_a_cast_
     assert_defined_function_is_called(unprepared_connection, "compute_age", *AGE_FUNCTION)
 
 
-@pytest.mark.xfail(strict=True, reason="a built-in function always wins")
 def test_defined_function_precedes_an_aggregate_that_postgresql_lacks(unprepared_connection):
     assert_defined_function_is_called(unprepared_connection, "max_by", *MAXIMUM_FUNCTION)
 
@@ -61,10 +60,32 @@ def assert_tied_extremes(connection, type_name):
     assert cursor is None or cursor.fetchall() == [("10", "9")]
 
 
-@pytest.mark.xfail(strict=True, reason="documents are compared as text")
 def test_max_by_breaks_ties_by_the_order_of_jsonb(unprepared_connection):
     assert_tied_extremes(unprepared_connection, "jsonb")
 
 
 def test_max_by_breaks_ties_by_the_order_of_jsonb_control(unprepared_connection):
     assert_tied_extremes(unprepared_connection, "int")
+
+
+@pytest.mark.parametrize(
+    "signature",
+    [
+        "date_trunc(text, date)",
+        "to_char(date, text)",
+        "log(int)",
+        "median(int)",
+        "quote_json(text)",
+        "trunc(a int, b text DEFAULT '')",
+    ],
+)
+def test_function_that_a_builtin_would_hide_is_refused(shared_connection, signature):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="built-in function"):
+        shared_connection.execute(f"CREATE FUNCTION {signature} RETURNS int LANGUAGE sql RETURN 7")
+
+
+def test_function_with_other_parameters_than_a_builtin_is_called(unprepared_connection):
+    unprepared_connection.execute(
+        "CREATE FUNCTION lower(a int, b int) RETURNS int LANGUAGE sql RETURN least(a, b)"
+    )
+    assert unprepared_connection.execute("SELECT lower(3, 2), lower('A')").fetchall() == [(2, "a")]

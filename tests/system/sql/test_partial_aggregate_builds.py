@@ -121,7 +121,6 @@ def assert_timestamptz_label_after_query(start_cluster, earlier_query):
     assert rows == [("2026-01-01 00:00:00+00", SALE_COUNT * 3 // 5), (None, SALE_COUNT * 2 // 5)]
 
 
-@pytest.mark.xfail(strict=True, reason="literals are compared without their types")
 def test_timestamptz_literal_does_not_use_partial_aggregates_of_timestamp_literal(start_cluster):
     assert_timestamptz_label_after_query(
         start_cluster, build_label_query("TIMESTAMP '2026-01-01 00:00:00'")

@@ -312,3 +312,17 @@ def test_union_keeps_the_padding_of_its_left_query(sales_connection):
     assert [fetch_rows(sales_connection, query) for _ in range(20)] == [
         [("north  ",), ("south  ",)]
     ] * 20
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="DataFusion compares literals without their time zone",
+)
+def test_timestamp_and_timestamptz_literals_of_one_query_stay_distinct(shared_connection):
+    shared_connection.execute("SET TimeZone = 'UTC'")
+    query = """SELECT max(TIMESTAMP '2026-01-01 00:00:00')::text, max(TIMESTAMPTZ '2026-01-01 00:00:00+00')::text
+        FROM generate_series(1, 3)"""
+    assert shared_connection.execute(query).fetchall() == [
+        ("2026-01-01 00:00:00", "2026-01-01 00:00:00+00")
+    ]

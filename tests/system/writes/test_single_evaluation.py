@@ -1,6 +1,7 @@
 """What SQL evaluates once has one result in a statement."""
 
-import pytest
+import itertools
+
 from support.cluster import fetch_rows
 from support.connections import execute_unless_unsupported
 
@@ -34,7 +35,6 @@ def count_inconsistent_deletions(connection, batch_query):
     return inconsistent_count
 
 
-@pytest.mark.xfail(strict=True, reason="the WITH query runs for each reference")
 def test_delete_reads_one_result_of_a_with_query_that_has_a_limit(unprepared_connection):
     assert (
         count_inconsistent_deletions(
@@ -69,7 +69,6 @@ def assert_update_reads_one_sample(connection, sample_clause):
         assert stored_sum == updated_id_sum
 
 
-@pytest.mark.xfail(strict=True, reason="the WITH query runs for each reference")
 def test_update_reads_one_result_of_a_with_query_that_has_a_sample(unprepared_connection):
     assert_update_reads_one_sample(unprepared_connection, "TABLESAMPLE BERNOULLI (50)")
 
@@ -107,7 +106,6 @@ def list_merged_row_counts(connection, order_keys):
     return row_counts
 
 
-@pytest.mark.xfail(strict=True, reason="the subquery runs for each WHEN clause")
 def test_merge_matches_each_source_row_once_with_ties_in_a_subquery(unprepared_connection):
     assert set(list_merged_row_counts(unprepared_connection, "day")) == {100}
 
@@ -136,7 +134,6 @@ def assert_merge_applies_one_clause(connection, sample_clause):
         assert action_counts == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the subquery runs for each WHEN clause")
 def test_merge_applies_one_clause_to_each_source_row_with_a_sample(unprepared_connection):
     assert_merge_applies_one_clause(unprepared_connection, "TABLESAMPLE BERNOULLI (50)")
 
@@ -155,7 +152,6 @@ def assert_qualify_keeps_the_lowest_values(connection, query):
         assert len(values) == 10 and max(values) < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="QUALIFY copies the select item")
 def test_qualify_orders_by_the_value_of_a_volatile_select_item(unprepared_connection):
     assert_qualify_keeps_the_lowest_values(
         unprepared_connection,
@@ -183,10 +179,50 @@ def assert_matched_condition_reads_only_matches(connection, unmatched_pack_size)
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="the condition runs on all rows")
 def test_when_matched_condition_skips_unmatched_target_rows(unprepared_connection):
     assert_matched_condition_reads_only_matches(unprepared_connection, unmatched_pack_size=0)
 
 
 def test_when_matched_condition_skips_unmatched_target_rows_control(unprepared_connection):
     assert_matched_condition_reads_only_matches(unprepared_connection, unmatched_pack_size=6)
+
+
+TIED_QUERIES = [
+    "SELECT id FROM tickets LIMIT 50",
+    "SELECT id FROM tickets ORDER BY day LIMIT 50 OFFSET 7",
+    "SELECT DISTINCT ON (day) id FROM tickets ORDER BY day",
+    "SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY day) AS rank FROM tickets) t WHERE rank = 2",
+    "SELECT (array_agg(id))[1] AS id FROM tickets GROUP BY day",
+    "SELECT id FROM first_tickets",
+]
+# Each returns 50 rows of true if all its references to `batch` read the same rows.
+WRITES = [
+    """UPDATE tickets SET total = (SELECT sum(id) FROM batch) WHERE id IN (SELECT id FROM batch)
+        RETURNING id IN (SELECT id FROM batch) AND total = (SELECT sum(id) FROM batch)""",
+    "DELETE FROM tickets USING batch a JOIN batch b USING (id) WHERE tickets.id = a.id RETURNING true",
+    """, doubled AS (SELECT 2 * id AS id FROM batch) INSERT INTO tickets (id) SELECT id FROM batch
+        ON CONFLICT (id) DO UPDATE SET total = (SELECT sum(id) FROM doubled)
+        RETURNING total = (SELECT 2 * sum(id) FROM batch) AND id IN (SELECT id FROM batch)""",
+]
+
+
+def test_each_kind_of_write_reads_one_result_of_a_query_with_ties(unprepared_connection):
+    connection = unprepared_connection
+    connection.execute("CREATE TABLE tickets (id int PRIMARY KEY, day int, total bigint)")
+    connection.execute("INSERT INTO tickets SELECT i, i % 50 FROM generate_series(1, 300000) i")
+    connection.execute("CREATE VIEW first_tickets AS SELECT id FROM tickets ORDER BY day LIMIT 50")
+    for query, write, _ in itertools.product(TIED_QUERIES, WRITES, range(3)):
+        with connection.transaction(force_rollback=True):
+            statement = f"WITH batch AS ({query}) {write}"
+            assert fetch_rows(connection, statement) == [(True,)] * 50, statement
+
+
+def test_when_not_matched_condition_skips_matched_source_rows(unprepared_connection):
+    connection = unprepared_connection
+    connection.execute("CREATE TABLE stock AS SELECT 1 AS id, 5 AS quantity")
+    connection.execute(
+        "CREATE TABLE feed AS SELECT * FROM (VALUES (1, 'none'), (2, '7')) AS t (id, quantity)"
+    )
+    connection.execute("""MERGE INTO stock USING feed ON stock.id = feed.id
+        WHEN NOT MATCHED AND feed.quantity::int > 0 THEN INSERT VALUES (feed.id, feed.quantity::int)""")
+    assert fetch_rows(connection, "SELECT * FROM stock ORDER BY id") == [(1, 5), (2, 7)]

@@ -189,8 +189,15 @@ impl Binder<'_> {
             // The extreme pair needs constant memory, and does not depend on the order of the rows.
             ("max_by" | "min_by", [value, key]) => {
                 let value = self.resolve_unknown(value.clone(), TEXT)?;
-                let fields = vec![build_order_key(key.clone())?, value.expression];
-                let pair = InternalFunction::PackPair.build_call(fields, &DataType::Binary)?;
+                let pack_pair = |key, value| {
+                    InternalFunction::PackPair.build_call(vec![key, value], &DataType::Binary)
+                };
+                let mut key = build_order_key(key.clone())?;
+                // The value breaks ties, but the order of a document is not that of its text.
+                if value.sql_type == SqlType::Scalar(ColumnType::Jsonb) {
+                    key = pack_pair(key, build_order_key(value.clone())?)?;
+                }
+                let pair = pack_pair(key, value.expression)?;
                 let options = AggregateOptions { is_distinct: false, ..unordered };
                 let extreme = self.build_aggregate(&name[..3], vec![pair], &options)?;
                 let data_type = value.sql_type.to_arrow();

@@ -9,8 +9,8 @@ use datafusion::sql::sqlparser::ast;
 
 use super::inherited_order::limit_rows;
 use super::naming::normalize_identifier;
+use super::repeated_query::has_unordered_input;
 use super::scope::{Relation, Scope};
-use super::source_order::{depends_on_source_order, reads_table};
 use super::{Binder, build_unsupported_error, is_uncorrelated};
 use crate::has_volatile_expression;
 use crate::shared_plans::{count_unstable_nodes, find_root_aggregate};
@@ -36,7 +36,8 @@ impl Binder<'_> {
         }
         let initial_count = self.relation_count.get();
         let mut relation = match scope.is_recursive {
-            true => self.bind_recursive_table(table, scope)?,
+            true => self
+                .stabilize_repeated_query(&table.query, self.bind_recursive_table(table, scope)?)?,
             false => self.bind_table_query(&table.query, scope)?,
         };
         if table.materialized == Some(ast::CteAsMaterialized::Materialized) && !scope.is_recursive {
@@ -81,12 +82,8 @@ impl Binder<'_> {
                 "a second reference to the correlated and volatile WITH query {name}"
             ));
         }
-        // Any source but a table is read in its own order.
-        let needs_order = |node: &LogicalPlan| {
-            !shared_nodes.contains_key(node)
-                && reads_table(node).unwrap_or_default()
-                && !depends_on_source_order(node).unwrap_or_default()
-        };
+        let needs_order =
+            |node: &LogicalPlan| !shared_nodes.contains_key(node) && has_unordered_input(node);
         break_correlated_ties(plan, needs_order, self.state)
     }
 

@@ -42,11 +42,13 @@ fn has_subquery_operand(expression: &ast::Expr) -> bool {
 
 /// Also searches the subqueries of `expression`.
 fn calls_volatile_function(expression: &Expr) -> bool {
-    let is_volatile = |part: &Expr| {
-        Ok(part.is_volatile_node()
-            || find_subquery(part).is_some_and(|found| has_volatile_call(&found.subquery)))
-    };
-    expression.exists(is_volatile).unwrap_or(true)
+    expression.exists(|part| Ok(is_volatile_part(part))).unwrap_or(true)
+}
+
+/// Returns whether `part` is itself a volatile call, or a subquery with one.
+pub(super) fn is_volatile_part(part: &Expr) -> bool {
+    part.is_volatile_node()
+        || find_subquery(part).is_some_and(|found| has_volatile_call(&found.subquery))
 }
 
 impl Binder<'_> {

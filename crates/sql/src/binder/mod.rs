@@ -38,6 +38,7 @@ mod qualify;
 mod query;
 mod recursion;
 mod regex_call;
+pub(crate) mod repeated_query;
 mod row_bound;
 mod row_identity;
 mod scope;

@@ -72,7 +72,8 @@ impl Binder<'_> {
         }
         let scope = open_query_scope(query, parent, returns_scales)?;
         if let Some(merged) = merge_outer_clauses(query) {
-            return self.bind_query_with_scales(&merged, &scope, returns_scales);
+            let relation = self.bind_query_with_scales(&merged, &scope, returns_scales)?;
+            return self.stabilize_repeated_query(query, relation);
         }
         let order_by = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             Some(OrderByKind::Expressions(expressions)) => &expressions[..],
@@ -83,7 +84,8 @@ impl Binder<'_> {
             SetExpr::Select(select) => self.bind_select(select, order_by, &scope)?,
             body => self.sort_output(self.bind_query_body(body, &scope)?, order_by, &scope)?,
         };
-        Ok(Relation { plan: self.apply_limit(relation.plan, query, &scope)?, ..relation })
+        let plan = self.apply_limit(relation.plan, query, &scope)?;
+        self.stabilize_repeated_query(query, Relation { plan, ..relation })
     }
 
     #[recursive::recursive]

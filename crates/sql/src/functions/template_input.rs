@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use chrono::{Month, NaiveDate, Weekday};
-use rumordb_types::{ColumnType, SqlResult, Value};
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::builtin::{Arguments, declare_builtins};
 use super::formatting::{TemplatePart, build_pattern_error, split_template};
@@ -43,6 +43,11 @@ fn parse_local_time(row: &Arguments) -> SqlResult<i64> {
             }
             TemplatePart::Field { .. } => return Err(build_pattern_error("TH")),
         }
+    }
+    let has_any = |patterns: &[&str]| patterns.iter().any(|pattern| fields.contains_key(pattern));
+    if has_any(&["IYYY", "IW", "ID"]) && has_any(&["YYYY", "MM", "DD", "DDD"]) {
+        let message = "invalid combination of date conventions: the template has both Gregorian and ISO week fields";
+        return Err(SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message));
     }
     if !["YYYY", "IYYY"].iter().any(|year| fields.contains_key(year)) {
         // PostgreSQL's default is 1 BC.
@@ -84,7 +89,7 @@ fn read_field(
         "YY" if word.len() <= 2 => ("YYYY", complete_year(number?)),
         "YY" if word.len() >= 4 => ("YYYY", number?),
         "MS" if word.len() > 3 => return Err(ParseError::Range),
-        "MS" | "US" if word.len() <= 6 => ("US", number? * 10u32.pow(6 - word.len() as u32)),
+        "MS" | "US" if word.len() <= 6 => (pattern, number? * 10u32.pow(6 - word.len() as u32)),
         "HH12" => ("HH", number?),
         "YYYY" | "IYYY" | "IW" | "ID" | "Q" | "MM" | "DDD" | "DD" | "HH" | "HH24" | "MI" | "SS" => {
             (pattern, number?)
@@ -97,7 +102,10 @@ fn combine_fields(fields: &Fields) -> Option<i64> {
     let get_field = |pattern, default| fields.get(pattern).copied().unwrap_or(default);
     let year = get_field("IYYY", get_field("YYYY", 0)).try_into().ok()?;
     let date = if fields.contains_key("IYYY") {
-        let weekday = u8::try_from(get_field("ID", 1).checked_sub(1)?).ok()?.try_into().ok()?;
+        let weekday = u8::try_from(get_field("ID", get_field("DY", 0) + 1).checked_sub(1)?)
+            .ok()?
+            .try_into()
+            .ok()?;
         NaiveDate::from_isoywd_opt(year, *fields.get("IW")?, weekday)
     } else if let Some(&day) = fields.get("DDD") {
         NaiveDate::from_yo_opt(year, day)
@@ -109,5 +117,8 @@ fn combine_fields(fields: &Fields) -> Option<i64> {
         hour = (1..=12).contains(&hour).then(|| hour % 12 + 12 * get_field("PM", 0))?;
     }
     let time = date?.and_hms_opt(hour, get_field("MI", 0), get_field("SS", 0))?;
-    Some(time.and_utc().timestamp() * MICROSECONDS_PER_SECOND + i64::from(get_field("US", 0)))
+    Some(
+        time.and_utc().timestamp() * MICROSECONDS_PER_SECOND
+            + i64::from(get_field("MS", 0) + get_field("US", 0)),
+    )
 }

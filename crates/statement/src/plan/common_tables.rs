@@ -1,5 +1,6 @@
 //! A `WITH` clause before `INSERT`, `UPDATE` or `DELETE`. Such a statement runs as several queries,
-//! so the clause moves to each subquery and table that can refer to it.
+//! so the clause moves to each subquery and table that can refer to it. A table that several of
+//! those read is marked, so that all get the same rows.
 
 use std::ops::ControlFlow;
 
@@ -17,21 +18,25 @@ pub(super) fn distribute_with_clause(statement: ast::Statement) -> SqlResult<ast
             return Err(SqlError::unsupported("a write inside WITH"));
         }
         if let Some(mut write) = match_write(query).cloned() {
-            let mut distributor = Distributor { with, query_depth: 0, reading_copy_count: 0 };
-            distributor.visit_write(&mut write).break_value().map_or(Ok(()), Err)?;
-            // Each copy would compute other values.
-            if distributor.reading_copy_count > 1
-                && syntax::contains_expression(with, syntax::is_volatile_call)
+            let mut with = with.clone();
+            let copy_counts = distribute_copies(&with, &mut write.clone())?;
+            for (table, _) in
+                with.cte_tables.iter_mut().zip(copy_counts).filter(|(_, count)| *count > 1)
             {
-                let feature = "a WITH query with a volatile function in several parts of a write";
-                return Err(
-                    SqlError::unsupported(feature).with_hint("Name it once, in FROM or USING.")
-                );
+                rumordb_sql::mark_as_repeated(&mut table.query);
             }
+            distribute_copies(&with, &mut write)?;
             return Ok(write);
         }
     }
     Ok(statement)
+}
+
+/// Copies `with` into `write`. Returns, for each of its tables, the number of copies that may read it.
+fn distribute_copies(with: &ast::With, write: &mut ast::Statement) -> SqlResult<Vec<usize>> {
+    let mut distributor =
+        Distributor { with, query_depth: 0, copy_counts: vec![0; with.cte_tables.len()] };
+    distributor.visit_write(write).break_value().map_or(Ok(distributor.copy_counts), Err)
 }
 
 fn match_write(query: &ast::Query) -> Option<&ast::Statement> {
@@ -45,8 +50,8 @@ fn match_write(query: &ast::Query) -> Option<&ast::Statement> {
 struct Distributor<'a> {
     with: &'a ast::With,
     query_depth: usize,
-    /// The copies of `with` whose query names one of its tables.
-    reading_copy_count: usize,
+    /// For each table of `with`, the copies whose query names it, also through another table.
+    copy_counts: Vec<usize>,
 }
 
 impl Distributor<'_> {
@@ -67,11 +72,32 @@ impl Distributor<'_> {
         write.visit(self)
     }
 
-    /// Returns the table of `with` that `name` refers to.
-    fn find_table(&self, name: &ast::ObjectName) -> Option<&ast::Cte> {
+    /// Returns the index of the table of `with` that `name` refers to.
+    fn find_table(&self, name: &ast::ObjectName) -> Option<usize> {
         let name = syntax::normalize_object_name(name);
         let mut tables = self.with.cte_tables.iter();
-        tables.find(|table| name == [syntax::normalize_identifier(&table.alias.name)])
+        tables.position(|table| name == [syntax::normalize_identifier(&table.alias.name)])
+    }
+
+    /// Counts a copy of `with` for each table that `node` reads.
+    fn count_copy(&mut self, node: &impl ast::Visit) {
+        let mut indices = self.list_named_tables(node);
+        let mut is_counted = vec![false; self.copy_counts.len()];
+        while let Some(index) = indices.pop() {
+            if !std::mem::replace(&mut is_counted[index], true) {
+                self.copy_counts[index] += 1;
+                indices.extend(self.list_named_tables(&self.with.cte_tables[index].query));
+            }
+        }
+    }
+
+    fn list_named_tables(&self, node: &impl ast::Visit) -> Vec<usize> {
+        let mut indices = Vec::new();
+        let _ = ast::visit_relations(node, |name| {
+            indices.extend(self.find_table(name));
+            ControlFlow::<()>::Continue(())
+        });
+        indices
     }
 
     /// Returns `WITH ... SELECT * FROM name`.
@@ -94,10 +120,7 @@ impl VisitorMut for Distributor<'_> {
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
         self.query_depth -= 1;
         if self.query_depth == 0 {
-            let search = ast::visit_relations(&*query, |name| {
-                self.find_table(name).map_or(ControlFlow::Continue(()), ControlFlow::Break)
-            });
-            self.reading_copy_count += usize::from(search.is_break());
+            self.count_copy(query);
             let inner = std::mem::replace(query, *self.build_query("query")?);
             *query.body = SetExpr::Query(inner.into());
         }
@@ -107,12 +130,13 @@ impl VisitorMut for Distributor<'_> {
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
         if self.query_depth == 0
             && let TableFactor::Table { name, alias, args: None, .. } = factor
-            && let Some(table) = self.find_table(name)
+            && let Some(index) = self.find_table(name)
         {
+            let table = &self.with.cte_tables[index];
             let default_alias = ast::TableAlias { columns: Vec::new(), ..table.alias.clone() };
             let subquery = self.build_query(&syntax::normalize_identifier(&table.alias.name))?;
             let alias = alias.take().or(Some(default_alias));
-            self.reading_copy_count += 1;
+            self.count_copy(factor);
             *factor = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
         }
         ControlFlow::Continue(())

@@ -3,10 +3,13 @@
 //! Each `WHEN` clause becomes an `UPDATE`, a `DELETE` or an `INSERT` of the rows for which it is the first
 //! that applies. All read the table as it was before the statement.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
-use datafusion::sql::sqlparser::ast::{self, Expr, MergeAction, MergeClauseKind, TableFactor};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, MergeAction, MergeClauseKind, TableFactor, VisitMut,
+};
 use itertools::Itertools;
 use rumordb_catalog::CatalogTable;
 use rumordb_sql::ResultColumn;
@@ -38,8 +41,9 @@ pub struct MergePlan {
 }
 
 impl MergePlan {
-    pub(super) fn build(statement: ast::Merge, name_scope: &NameScope) -> SqlResult<Self> {
+    pub(super) fn build(mut statement: ast::Merge, name_scope: &NameScope) -> SqlResult<Self> {
         check_clauses(&statement)?;
+        mark_repeated_subqueries(&mut statement);
         let scope = TableScope::resolve_from_clause(name_scope, &wrap_factor(&statement.table))?;
         let (source, on) = (wrap_factor(&statement.source), &*statement.on);
         let is_unmatched = build_absence_test(scope.build_from_clause()?, Some(on.clone()))?;
@@ -139,6 +143,54 @@ fn check_clauses(statement: &ast::Merge) -> SqlResult<()> {
     Ok(())
 }
 
+/// Marks the subqueries of the conditions that [`add_clause_test`] copies into several places.
+fn mark_repeated_subqueries(statement: &mut ast::Merge) {
+    struct Marker;
+    impl ast::VisitorMut for Marker {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+            rumordb_sql::mark_as_repeated(query);
+            ControlFlow::Continue(())
+        }
+    }
+    if statement.clauses.len() > 1
+        || statement.clauses.iter().any(|clause| can_fail(&clause.predicate))
+    {
+        let _ = statement.on.visit(&mut Marker);
+    }
+    for clause in statement.clauses.iter_mut().rev().skip(1) {
+        let _ = clause.predicate.visit(&mut Marker);
+    }
+}
+
+/// Returns whether `node` has anything but comparisons of columns and literals.
+fn can_fail(node: &impl ast::Visit) -> bool {
+    use ast::BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    syntax::contains_expression(node, |part| {
+        !matches!(
+            part,
+            Expr::Identifier(_)
+                | Expr::CompoundIdentifier(_)
+                | Expr::Value(_)
+                | Expr::Nested(_)
+                | Expr::IsNull(_)
+                | Expr::IsNotNull(_)
+                | Expr::IsDistinctFrom(..)
+                | Expr::IsNotDistinctFrom(..)
+                | Expr::InList { .. }
+                | Expr::Case { .. }
+                | Expr::UnaryOp { op: ast::UnaryOperator::Not, .. }
+                | Expr::BinaryOp { op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq, .. }
+        )
+    })
+}
+
+fn build_case(conditions: Vec<ast::CaseWhen>) -> Expr {
+    let [case_token, end_token] = [(); 2].map(|()| AttachedToken::empty());
+    Expr::Case { case_token, end_token, operand: None, conditions, else_result: None }
+}
+
 fn is_no_action(clause: &ast::MergeClause) -> bool {
     matches!(clause.action, MergeAction::DoNothing { .. })
 }
@@ -159,13 +211,12 @@ fn add_clause_test(
     let test = match &cases.collect_vec()[..] {
         [] => build_constant(false),
         [only] => only.condition.clone(),
-        conditions => Expr::Case {
-            case_token: AttachedToken::empty(),
-            end_token: AttachedToken::empty(),
-            operand: None,
-            conditions: conditions.to_vec(),
-            else_result: None,
-        },
+        conditions => build_case(conditions.to_vec()),
+    };
+    // The optimizer may run a conjunct on rows that fail `condition`.
+    let test = match can_fail(&test) {
+        true => build_case(vec![ast::CaseWhen { condition: condition.clone(), result: test }]),
+        false => test,
     };
     let [left, right] =
         [condition.clone(), test].map(|operand| Expr::Nested(operand.into()).into());

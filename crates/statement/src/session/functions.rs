@@ -138,7 +138,12 @@ impl Session {
             vec!["NULL"; required_count].join(", ")
         );
         let context = self.build_query_context();
+        let function_name = name.name.clone();
+        let is_temporary = entry_name.schema.starts_with(TEMPORARY_SCHEMA_PREFIX);
         let plan_call = move || {
+            if !is_temporary {
+                context.refuse_builtin_signature(&function_name, &function)?;
+            }
             let call = parser::parse_statement_of_query(&call)?;
             let bound = context.plan_query(&call, &[], Vec::new())?;
             check_instant_literals(function, &bound.instant_literals)

@@ -11,12 +11,15 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{self, TableFactor, VisitMut, VisitorMut};
 use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, CatalogView, FUNCTION_NAME_SUFFIX};
-use rumordb_sql::{FunctionBody, SqlFunction, is_resolved, mark_as_resolved};
+use rumordb_sql::{
+    FunctionBody, FunctionParameter, PgType, SqlFunction, is_resolved, mark_as_resolved,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::QueryContext;
 use super::views::{Relations, ViewExpander};
-use crate::parser::parse_function;
 use crate::parser::syntax::{self, TableName};
+use crate::parser::{parse_function, parse_statement_of_query};
 use crate::plan::NameScope;
 use crate::plan::names::TEMPORARY_SCHEMA_ALIAS;
 
@@ -38,6 +41,42 @@ pub(super) fn retry_with_functions<T>(
         }
         _ => Err(error),
     })
+}
+
+impl QueryContext {
+    /// Fails if a call of `name` with the parameter types of `function` would run a built-in function.
+    pub(crate) fn refuse_builtin_signature(
+        &self,
+        name: &str,
+        function: &SqlFunction,
+    ) -> SqlResult<()> {
+        let format_argument =
+            |parameter: &FunctionParameter| match PgType::find_by_oid(parameter.type_oid) {
+                Some((found, is_array)) => {
+                    format!("NULL::{}{}", found.name, if is_array { "[]" } else { "" })
+                }
+                None => "NULL".to_owned(),
+            };
+        let arguments = function.parameters.iter().map(format_argument).collect_vec();
+        let required_count =
+            function.parameters.iter().filter(|known| known.default.is_none()).count();
+        let clause = if matches!(function.body, FunctionBody::Table(..)) { "* FROM " } else { "" };
+        for count in required_count..=arguments.len() {
+            let call = format!(
+                "SELECT {clause}{}({})",
+                syntax::quote_name(name),
+                arguments[..count].join(", ")
+            );
+            let call = parse_statement_of_query(&call)?;
+            if self.plan_query_once(&call, &[], Vec::new(), FunctionScope::Builtin).is_ok() {
+                let feature = format!(
+                    "a function {name} whose arguments a built-in function of that name accepts"
+                );
+                return Err(SqlError::unsupported(feature).with_hint("Choose another name."));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Passes the name in each call to a closure.
