@@ -1,5 +1,8 @@
 """Two gateways that cannot reach each other take transactions of stores."""
 
+import os
+import threading
+
 import pytest
 from support.cluster import fetch_rows
 from support.connections import connect_with_token
@@ -35,17 +38,34 @@ def test_second_copy_restores_no_deleted_sale(start_cluster, start_store):
     assert list_sale_ids(majority) == []
 
 
-@pytest.mark.xfail(strict=True, reason="a rejection does not know the commit of a cut-off gateway")
-def test_transaction_is_not_both_applied_and_rejected(start_cluster, start_store):
+RESTART = pytest.param(
+    "restart", marks=pytest.mark.xfail(strict=True, reason="the applied entries are only in memory")
+)
+
+
+@pytest.mark.parametrize("order", ["applied_first", "rejected_first", RESTART])
+def test_transaction_is_not_both_applied_and_rejected(start_cluster, start_store, order):
     cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
+    store.set_links()
+    with till.transaction():
+        till.execute("INSERT INTO sales VALUES (1, 17, 1, %s)", [os.urandom(4000).hex()])
+        till.execute("INSERT INTO payments VALUES (1, 17, 50)")
     majority.execute("REVOKE INSERT ON payments FROM store_17")
-    till.execute("INSERT INTO payments VALUES (1, 17, 50)")
-    wait_for_rows(minority, "SELECT sale_id FROM payments", [(1,)])
-    store.set_links(1)
-    store.wait_until_forwarded()
+    outcomes = [(0, minority, "payments"), (1, majority, "system.store_rejections")]
+    for gateway, connection, table in reversed(outcomes) if order == "rejected_first" else outcomes:
+        # The store gets no receipt, and so sends the transaction to both gateways.
+        store.kill()
+        store.set_links(gateway)
+        store.links[gateway].large_request = threading.Event()
+        store.start()
+        wait_for_rows(connection, f"SELECT count(*) FROM {table}", [(1,)])
+    if order == "restart":
+        cluster.restart_nodes(0)
+        minority = connect_with_token(cluster, 0)
+    store.set_links()
     heal_partition(cluster, minority, majority)
-    rejections = fetch_rows(majority, REJECTIONS + " WHERE NOT is_applied")
-    assert len(list_sale_ids(majority, "payments")) + len(rejections) == 1
+    wait_for_rows(majority, REJECTIONS, [], 15 if order == "restart" else 120)
+    assert list_sale_ids(majority, "payments") == [1]
 
 
 @pytest.mark.xfail(strict=True, reason="the replay of a deletion has no condition on the owner")

@@ -8,7 +8,7 @@
 //! A stalled link or a pause can deliver a batch after the store has sent it elsewhere. So each batch reads the
 //! receipts, and a commit that the store may no longer wait for reads them again.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,7 @@ use super::definitions::{Quorum, reaches_majority};
 use super::publication::Publication;
 use super::receipts::BootProgress;
 use super::validation::{Rejection, TableWrites, ValidWrites, Validator, is_size_error};
+use super::withdrawal::AppliedEntries;
 use super::{collect_commits, get_store_table, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
@@ -57,6 +58,7 @@ pub(super) struct Forwarder {
     copy_cut: Option<String>,
     receipt: Option<ReceiptRow>,
     unreplicated_batches: VecDeque<UnreplicatedBatch>,
+    applied_entries: AppliedEntries,
     replicated_sequence: u64,
     /// When the previous response was sent, in microseconds since 1970.
     response_time: Option<i64>,
@@ -94,6 +96,7 @@ struct UnreplicatedBatch {
 impl Forwarder {
     pub fn new(node: Arc<Node>, principal: Principal, store_id: i32) -> SqlResult<Self> {
         Ok(Self {
+            applied_entries: AppliedEntries::new(node.clone(), store_id),
             session: Session::start_internal(node)?,
             principal,
             store_id,
@@ -242,6 +245,14 @@ impl Forwarder {
             .is_some_and(|progress| progress.applied_sequence > receipt.progress.applied_sequence))
     }
 
+    async fn refuse_later_receipt(&mut self, receipt: &ReceiptRow, token: &Cut) -> SqlResult<()> {
+        if !self.has_later_receipt(receipt, token).await? {
+            return Ok(());
+        }
+        let message = "another gateway has applied the batch of the store";
+        Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message))
+    }
+
     /// Fails if the store may have left, and a reachable node has a later receipt than `receipt`. The readable
     /// cut of a node that was paused can lack that.
     async fn check_commit_is_not_late(&mut self, receipt: &ReceiptRow) -> SqlResult<()> {
@@ -249,10 +260,7 @@ impl Forwarder {
             return Ok(());
         }
         let cut = collect_commits(&self.session.node, |_| true, "a batch is late").await?;
-        if self.has_later_receipt(receipt, &cut).await? {
-            let message = "another gateway has applied the batch of the store";
-            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
-        }
+        self.refuse_later_receipt(receipt, &cut).await?;
         self.commit_deadline = Instant::now() + LATE_COMMIT_TIME;
         Ok(())
     }
@@ -282,6 +290,7 @@ impl Forwarder {
             }
             replicated_cut = Some(batch.cut);
         }
+        self.applied_entries.remove_entries(self.replicated_sequence);
         Ok(replicated_cut)
     }
 
@@ -401,6 +410,7 @@ impl Forwarder {
             if !self.quorum.fetch_definitions(&node, copy_cut, &writes.rejections).await? {
                 return Ok(writes);
             }
+            self.refuse_later_receipt(receipt, &Cut::default()).await?;
             *publication =
                 Publication::read(&node, self.store_id, Some(publication.clone())).await?;
             if Arc::ptr_eq(publication, &validator.publication) {
@@ -427,6 +437,10 @@ impl Forwarder {
         self.session.pin_cuts();
         let ValidWrites { tables, rejections } =
             self.validate_group(publication, group, receipt).await?;
+        let rejected = rejections.iter().filter(|rejection| !rejection.is_applied);
+        let rejected: HashSet<_> = rejected.map(|rejection| rejection.sequence).collect();
+        let sequences = group.entries.iter().map(|(sequence, _)| *sequence);
+        let applied_sequences = sequences.filter(|sequence| !rejected.contains(sequence)).collect();
         for (index, TableWrites { batches, mut operations }) in tables {
             let (table, node) = (&publication.sources[index], &self.session.node);
             let (schema, layout) =
@@ -471,6 +485,8 @@ impl Forwarder {
             self.check_commit_is_not_late(receipt).await?;
         }
         self.session.commit_implicit_transaction().await?;
+        let commits = self.list_unreplicated_commits();
+        self.applied_entries.add_entries(next.boot_id, applied_sequences, &commits);
         (*receipt, self.complete_until) = (next, complete_until);
         Ok(())
     }

@@ -20,6 +20,7 @@ mod receipts;
 mod reload;
 mod till;
 mod validation;
+mod withdrawal;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
