@@ -100,7 +100,9 @@ impl Analysts {
                 };
                 let request = |session| run_query(session, arguments, &sql, dashboard.is_some());
                 let timeout = Duration::from_secs(arguments.query_timeout_seconds);
-                let (answer, end_time) = (connection.send_request(timeout, request).await)
+                let (answer, end_time) = (connection
+                    .send_request(timeout, schedule.deadline, request)
+                    .await)
                     .inspect_err(|error| eprintln!("{name} failed at analyst {index}: {error:#}"))
                     .ok()
                     .unzip();
@@ -140,7 +142,7 @@ async fn run_query(
     sql: &str,
     is_dashboard: bool,
 ) -> anyhow::Result<(Answer, Instant)> {
-    let Session { client, statement } = &*session;
+    let Session { client, statement, .. } = &*session;
     for setting in &arguments.settings {
         client.batch_execute(&format!("SET {setting}")).await?;
     }

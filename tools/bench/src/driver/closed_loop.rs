@@ -93,7 +93,7 @@ pub async fn run_closed_loop(arguments: ClosedLoopArguments) -> anyhow::Result<(
     let interval = Duration::from_secs(arguments.seconds) / INTERVAL_COUNT;
     let observers = Observers::connect(cluster.clone(), MAX_OBSERVER_COUNT).await?;
     let (probe_sender, probes) = unbounded_channel();
-    let schedule = Schedule::start_now(interval * INTERVAL_COUNT)?;
+    let schedule = Schedule::start_now(interval * INTERVAL_COUNT, Duration::ZERO)?;
     let staleness_task = tokio::spawn(observers.measure_staleness(schedule, probes));
 
     let start = schedule.start;

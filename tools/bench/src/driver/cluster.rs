@@ -10,6 +10,7 @@ use rumordb_load::tls::create_tls_connector;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::AbortHandle;
 use tokio_postgres::config::Host;
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{Client, Config, SimpleQueryMessage};
@@ -81,6 +82,16 @@ impl Node {
         kind: ClientKind,
         client_index: u16,
     ) -> anyhow::Result<Client> {
+        Ok(self.open_connection(kind, client_index).await?.0)
+    }
+
+    /// Also returns the task that owns the socket. Unless it is aborted, it outlives the client until
+    /// all requests have a response.
+    pub async fn open_connection(
+        &self,
+        kind: ClientKind,
+        client_index: u16,
+    ) -> anyhow::Result<(Client, AbortHandle)> {
         let mut config: Config = self.dsn.parse()?;
         if let Some(prefix) = &self.role_prefix {
             config.user(format!("{prefix}{client_index}"));
@@ -103,12 +114,12 @@ impl Node {
             .with_context(|| format!("cannot connect to {address}"))?;
         let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut create_tls_connector(), host)?;
         let (client, connection) = config.connect_raw(stream, tls).await?;
-        tokio::spawn(connection);
+        let socket_task = tokio::spawn(connection).abort_handle();
         if matches!(kind, ClientKind::Observer) {
             // Off loopback an observer has the address of the stores, but must be another client.
             client.batch_execute("SET rumordb.session_token = ''").await?;
         }
-        Ok(client)
+        Ok((client, socket_task))
     }
 }
 

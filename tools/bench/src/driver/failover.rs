@@ -3,20 +3,33 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Statement};
 
 use super::cluster::{ClientKind, Cluster};
 
-const MAX_ATTEMPT_COUNT: u32 = 30;
-/// Multiplied by the number of failed attempts.
+/// A client that waits longer for a connection or a write tries the next node.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time for the first connection, over all nodes.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Multiplied by the number of failed attempts, up to the maximum.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(300);
 
 /// An open connection with its prepared statement.
 pub struct Session {
     pub client: Client,
     pub statement: Statement,
+    socket_task: AbortHandle,
+}
+
+impl Drop for Session {
+    /// Closes the socket, so that the node cancels an abandoned request.
+    fn drop(&mut self) {
+        self.socket_task.abort();
+    }
 }
 
 pub struct FailoverConnection {
@@ -48,7 +61,8 @@ impl FailoverConnection {
             departures: Vec::new(),
             session: None,
         };
-        connection.send_request(Duration::from_secs(10), |_| async { Ok(()) }).await?;
+        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        connection.send_request(WRITE_TIMEOUT, deadline, |_| async { Ok(()) }).await?;
         Ok(connection)
     }
 
@@ -64,16 +78,20 @@ impl FailoverConnection {
     }
 
     /// Sends `request` to one node after another until one responds within `attempt_timeout`.
-    /// An SQL error is a response, and is returned.
+    /// An SQL error is a response, and is returned. The request fails at `deadline`.
     pub async fn send_request<T, F: Future<Output = anyhow::Result<T>>>(
         &mut self,
         attempt_timeout: Duration,
+        deadline: Instant,
         request: impl Fn(Arc<Session>) -> F,
     ) -> anyhow::Result<T> {
-        let mut attempt_count = 0;
-        loop {
+        let (mut attempt_count, mut last_error) = (0, anyhow::anyhow!("it was not sent"));
+        while Instant::now() < deadline {
             let attempt = async { request(self.open_session().await?).await };
-            let error = match timeout(attempt_timeout, attempt).await.map_err(Into::into).flatten()
+            let error = match timeout_at(deadline.min(Instant::now() + attempt_timeout), attempt)
+                .await
+                .map_err(Into::into)
+                .flatten()
             {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
@@ -81,16 +99,16 @@ impl FailoverConnection {
             let sql_error = error.chain().find_map(|cause| cause.downcast_ref::<DbError>());
             attempt_count += 1;
             let node_failures = [SqlState::ADMIN_SHUTDOWN, SqlState::CANNOT_CONNECT_NOW];
-            if sql_error.is_some_and(|error| !node_failures.contains(error.code()))
-                || attempt_count == MAX_ATTEMPT_COUNT
-            {
+            if sql_error.is_some_and(|error| !node_failures.contains(error.code())) {
                 return Err(error.context(format!("attempt {attempt_count} failed")));
             }
             self.session = None;
             self.departures.push((self.node_indices[0], Instant::now()));
             self.node_indices.rotate_left(1);
-            sleep(RETRY_DELAY * (attempt_count - 1)).await;
+            last_error = error;
+            sleep(MAX_RETRY_DELAY.min(RETRY_DELAY * (attempt_count - 1))).await;
         }
+        Err(last_error.context(format!("the deadline passed after {attempt_count} attempts")))
     }
 
     async fn open_session(&mut self) -> anyhow::Result<Arc<Session>> {
@@ -98,8 +116,8 @@ impl FailoverConnection {
             return Ok(session.clone());
         }
         let node = &self.cluster.nodes[self.node_indices[0]];
-        let client = node.connect_client(self.kind, self.client_index).await?;
+        let (client, socket_task) = node.open_connection(self.kind, self.client_index).await?;
         let statement = client.prepare(&self.statement_sql).await?;
-        Ok(self.session.insert(Arc::new(Session { client, statement })).clone())
+        Ok(self.session.insert(Arc::new(Session { client, statement, socket_task })).clone())
     }
 }

@@ -32,14 +32,16 @@ use anyhow::Context;
 use clap::Args;
 use futures::FutureExt;
 use itertools::Either;
+use parking_lot::Mutex;
 use rumordb_workload::{Dataset, Query, Table, get_fact_join, list_queries, list_recent_queries};
 use serde_json::json;
 use tokio::time::Instant;
 
 pub use self::closed_loop::{ClosedLoopArguments, run_closed_loop};
-use self::cluster::{ClientKind, Cluster, Node};
+use self::cluster::{ClientKind, Cluster, CommitId, Node};
 pub use self::dashboards::DashboardMix;
-use self::record::{Record, Timing};
+use self::failover::{FailoverConnection, Session, WRITE_TIMEOUT};
+use self::record::{Record, Timing, UncertainWrite};
 use self::stores::BASKET_ROW_COUNT;
 use crate::DatasetArguments;
 
@@ -103,7 +105,8 @@ pub struct DriverArguments {
     /// A setting of the analysts, such as rumordb.join_strategy=shuffle (repeatable).
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
-    /// An analyst who waits longer resends the query to the next node.
+    /// An analyst who waits longer resends the query to the next node. Requests that are unanswered
+    /// twice this time after the end of the run fail.
     #[arg(long, default_value_t = 60)]
     query_timeout_seconds: u64,
     /// The rate of the commits whose staleness is measured.
@@ -137,6 +140,7 @@ struct Run {
     arguments: DriverArguments,
     dataset: Dataset,
     cluster: Arc<Cluster>,
+    uncertain_writes: Mutex<Vec<UncertainWrite>>,
 }
 
 impl Run {
@@ -146,6 +150,45 @@ impl Run {
         let offset = usize::from(client_index) % indices.len();
         indices.rotate_left(offset);
         indices
+    }
+
+    /// Opens `count` connections of `kind`, each with `statement_sql` prepared.
+    async fn connect_clients(
+        &self,
+        kind: ClientKind,
+        count: u16,
+        statement_sql: &str,
+    ) -> anyhow::Result<Vec<FailoverConnection>> {
+        let connect_client = |index| {
+            let nodes = self.list_client_nodes(index);
+            FailoverConnection::connect(
+                self.cluster.clone(),
+                (kind, index),
+                nodes,
+                statement_sql.into(),
+            )
+        };
+        futures::future::try_join_all((0..count).map(connect_client)).await
+    }
+
+    /// Sends the idempotent `write` until a node acknowledges it, and records an unknown outcome.
+    /// Returns `None` if it has failed.
+    async fn send_write<T, F: Future<Output = anyhow::Result<(CommitId, T)>>>(
+        &self,
+        connection: &mut FailoverConnection,
+        schedule: Schedule,
+        write: impl Fn(Arc<Session>) -> F,
+    ) -> Option<(CommitId, T)> {
+        let start_time = Instant::now();
+        let result = connection.send_request(WRITE_TIMEOUT, schedule.deadline, write).await;
+        let result = result.inspect_err(|error| eprintln!("a write failed: {error:#}")).ok();
+        if result.is_none() || connection.has_failed_since(start_time) {
+            self.uncertain_writes.lock().push(UncertainWrite {
+                start_microseconds: schedule.convert_to_microseconds(start_time),
+                commit: result.as_ref().map(|(commit, _)| commit.clone()),
+            });
+        }
+        result
     }
 
     fn get_first_node(&self) -> &Node {
@@ -164,12 +207,25 @@ struct Schedule {
     /// The Unix time of `start`.
     start_microseconds: u64,
     duration: Duration,
+    /// The time at which all unanswered requests fail.
+    deadline: Instant,
 }
 
 impl Schedule {
-    fn start_now(duration: Duration) -> anyhow::Result<Self> {
+    fn start_now(duration: Duration, attempt_timeout: Duration) -> anyhow::Result<Self> {
+        let start = Instant::now();
         let start_microseconds = UNIX_EPOCH.elapsed()?.as_micros() as u64;
-        Ok(Self { start: Instant::now(), start_microseconds, duration })
+        Ok(Self {
+            start,
+            start_microseconds,
+            duration,
+            deadline: start + duration + 2 * attempt_timeout,
+        })
+    }
+
+    /// Returns the Unix time of `time`.
+    fn convert_to_microseconds(self, time: Instant) -> u64 {
+        self.start_microseconds + (time - self.start).as_micros() as u64
     }
 
     /// `end_time` is `None` for a request that failed.
@@ -181,7 +237,7 @@ impl Schedule {
     ) -> Timing {
         Timing {
             node_index,
-            due_microseconds: self.start_microseconds + (due_time - self.start).as_micros() as u64,
+            due_microseconds: self.convert_to_microseconds(due_time),
             latency_microseconds: end_time.map(|time| (time - due_time).as_micros() as u64),
         }
     }
@@ -206,7 +262,7 @@ pub fn run_driver(arguments: DriverArguments) -> anyhow::Result<()> {
         "no node has --region {}",
         region.unwrap_or_default()
     );
-    let run = Arc::new(Run { cluster, dataset, arguments });
+    let run = Arc::new(Run { cluster, dataset, arguments, uncertain_writes: Mutex::default() });
     let thread_count = std::thread::available_parallelism()?.get().min(4);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
@@ -241,7 +297,10 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
         Some(path) => Either::Left(store_nodes::StoreNodes::connect(run.clone(), path).await?),
         None => Either::Right(stores::Stores::connect(run.clone()).await?),
     };
-    let schedule = Schedule::start_now(Duration::from_secs(run.arguments.seconds))?;
+    let attempt_timeout =
+        WRITE_TIMEOUT.max(Duration::from_secs(run.arguments.query_timeout_seconds));
+    let schedule =
+        Schedule::start_now(Duration::from_secs(run.arguments.seconds), attempt_timeout)?;
     let (probe_sender, probe_receiver) = tokio::sync::mpsc::unbounded_channel();
     let baskets = async {
         match stores {
@@ -258,7 +317,7 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
         baskets,
         returns_desk.return_sales(schedule, earlier_return_count),
         analysts.run_queries(schedule).map(Ok),
-        price_editor.update_prices(schedule),
+        price_editor.update_prices(schedule).map(Ok),
         observers.measure_staleness(schedule, probe_receiver).map(Ok),
         resources::sample_resources(run.clone(), schedule),
     )?;
@@ -271,15 +330,20 @@ async fn drive_load(run: Arc<Run>) -> anyhow::Result<()> {
         queries,
         prices,
         staleness,
+        uncertain_writes: std::mem::take(&mut run.uncertain_writes.lock()),
     };
     if let Some(path) = &run.arguments.requests_path {
         report::write_requests(&run, &record, path)?;
     }
     report::print_samples(&record, &samples);
     let mut report = report::build_report(&run, &record);
+    let failed_write_count = record.count_failed_writes();
+    report["failed_write_count"] = json!(failed_write_count);
     if let Some(path) = &run.arguments.record_path {
         println!("{report}");
-        return record.write_file(path);
+        record.write_file(path)?;
+        anyhow::ensure!(failed_write_count == 0, "{failed_write_count} writes failed");
+        return Ok(());
     }
     let verdict = verification::verify_answers(&run.dataset, &[record]);
     report["answers"] = json!(verdict);

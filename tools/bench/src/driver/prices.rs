@@ -3,16 +3,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use rumordb_workload::{Dataset, Table};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep_until;
-use tokio_postgres::Client;
+use tokio::time::{Instant, sleep_until};
 
 use super::cluster::{ClientKind, CommitId, Cut, query_text, show_setting};
-use super::model::format_cents;
+use super::failover::{FailoverConnection, Session};
 use super::record::Record;
+use super::stores::Cents;
 use super::{Run, Schedule};
 
 const CONNECTION_COUNT: u16 = 10;
@@ -94,7 +94,7 @@ pub fn compute_prices(records: &[Record], cut: &Cut) -> Vec<i64> {
 /// The connections of the price editor. Each item belongs to one of them.
 pub struct PriceEditor {
     run: Arc<Run>,
-    clients: Vec<Client>,
+    clients: Vec<FailoverConnection>,
     initial_cents: Vec<i64>,
 }
 
@@ -106,20 +106,19 @@ impl PriceEditor {
         if !checks_answers && arguments.price_updates_per_second == 0.0 {
             return Ok(Self { run, clients: Vec::new(), initial_cents: Vec::new() });
         }
-        let clients = (0..CONNECTION_COUNT).map(|index| {
-            run.cluster.nodes[run.list_client_nodes(index)[0]]
-                .connect_client(ClientKind::PriceEditor, index)
-        });
-        let clients = try_join_all(clients).await?;
+        let sql = "UPDATE items SET price = $1 WHERE item_id = $2";
+        let clients = run.connect_clients(ClientKind::PriceEditor, CONNECTION_COUNT, sql).await?;
+        let reader = run.cluster.nodes[clients[0].find_node_index(Instant::now())]
+            .connect_client(ClientKind::PriceEditor, 0)
+            .await?;
         let items = EditableItems::new(&run.dataset);
         let get_item_id = |index| run.dataset.generate_item(items.get_rank(index) as u64).item_id;
         let item_ids =
             (0..items.popular_count + items.ordinary_count).map(get_item_id).collect_vec();
-        let reads = item_ids.chunks(ITEMS_PER_READ).zip(clients.iter().cycle());
-        let reads = reads.map(async |(item_ids, client)| {
+        let reads = item_ids.chunks(ITEMS_PER_READ).map(async |item_ids| {
             let list = item_ids.iter().join(", ");
             let sql = format!("SELECT item_id, price FROM items WHERE item_id IN ({list})");
-            query_text(client, &sql).await
+            query_text(&reader, &sql).await
         });
         let rows = try_join_all(reads.collect_vec()).await?.concat();
         let prices: HashMap<_, _> = rows.iter().map(|row| (&row[0], &row[1])).collect();
@@ -133,39 +132,47 @@ impl PriceEditor {
         Ok(Self { run, clients, initial_cents })
     }
 
-    pub async fn update_prices(self, schedule: Schedule) -> anyhow::Result<PriceHistory> {
-        let updates = (0..self.clients.len()).map(|index| self.run_client(index, schedule));
-        let updates = try_join_all(updates).await?.concat();
-        Ok(PriceHistory { initial_cents: self.initial_cents, updates })
+    pub async fn update_prices(mut self, schedule: Schedule) -> PriceHistory {
+        let clients = std::mem::take(&mut self.clients).into_iter().enumerate();
+        let updates = clients.map(|(index, client)| self.run_client(index, client, schedule));
+        let updates = join_all(updates).await.concat();
+        PriceHistory { initial_cents: self.initial_cents, updates }
     }
 
     async fn run_client(
         &self,
         client_index: usize,
+        mut client: FailoverConnection,
         schedule: Schedule,
-    ) -> anyhow::Result<Vec<PriceUpdate>> {
-        let (client, mut updates) = (&self.clients[client_index], Vec::new());
+    ) -> Vec<PriceUpdate> {
+        let mut updates = Vec::new();
         let items = EditableItems::new(&self.run.dataset);
         for (number, due_time) in
             schedule.iter_due_times(self.run.arguments.price_updates_per_second)
         {
             let index =
                 items.choose_index(number as usize, self.run.arguments.ordinary_price_percent);
-            if index % self.clients.len() != client_index {
+            if index % usize::from(CONNECTION_COUNT) != client_index {
                 continue;
             }
             sleep_until(due_time).await;
             let item = self.run.dataset.generate_item(items.get_rank(index) as u64);
             // The price differs from the one that an earlier run has left.
             let cents = item.price_cents + 1 + (self.initial_cents[index] + number as i64) % 97;
-            let update = format!(
-                "UPDATE items SET price = {} WHERE item_id = {}",
-                format_cents(cents),
-                item.item_id
-            );
-            client.batch_execute(&update).await?;
-            updates.push((show_setting(client, "rumordb.last_commit").await?, index, cents));
+            let write = |session| update_price(session, item.item_id, cents);
+            if let Some((commit, ())) = self.run.send_write(&mut client, schedule, write).await {
+                updates.push((commit, index, cents));
+            }
         }
-        Ok(updates)
+        updates
     }
+}
+
+async fn update_price(
+    session: Arc<Session>,
+    item_id: i64,
+    cents: i64,
+) -> anyhow::Result<(CommitId, ())> {
+    session.client.execute(&session.statement, &[&Cents(cents), &item_id]).await?;
+    Ok((show_setting(&session.client, "rumordb.last_commit").await?, ()))
 }

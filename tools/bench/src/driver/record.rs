@@ -7,11 +7,12 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::analysts::QueryRecord;
+use super::cluster::CommitId;
 use super::prices::PriceHistory;
 use super::returns::ReturnRecord;
 use super::stores::BasketRecord;
 
-const RECORD_VERSION: u32 = 2;
+const RECORD_VERSION: u32 = 3;
 
 /// When a request was due, and how long it took.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,6 +32,15 @@ impl Timing {
     }
 }
 
+/// A write with an attempt whose outcome is unknown. That attempt may have a commit of its own.
+#[derive(Serialize, Deserialize)]
+pub struct UncertainWrite {
+    /// The Unix time of the first attempt.
+    pub start_microseconds: u64,
+    /// The commit of the last attempt, or `None` if all have failed.
+    pub commit: Option<CommitId>,
+}
+
 /// What the clients of one driver did.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
@@ -44,9 +54,14 @@ pub struct Record {
     pub queries: Vec<QueryRecord>,
     pub prices: PriceHistory,
     pub staleness: Vec<Timing>,
+    pub uncertain_writes: Vec<UncertainWrite>,
 }
 
 impl Record {
+    pub fn count_failed_writes(&self) -> usize {
+        self.uncertain_writes.iter().filter(|write| write.commit.is_none()).count()
+    }
+
     pub fn write_file(&self, path: &Path) -> anyhow::Result<()> {
         let bytes = zstd::encode_all(&*postcard::to_vec(&(RECORD_VERSION, self))?, 0)?;
         std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))

@@ -6,9 +6,9 @@ use futures::future::try_join_all;
 use rumordb_workload::{Dataset, Table};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
-use tokio_postgres::Client;
 
 use super::cluster::{ClientKind, CommitId, show_setting};
+use super::failover::{FailoverConnection, Session};
 use super::{Run, Schedule};
 
 const CONNECTION_COUNT: u16 = 10;
@@ -31,17 +31,14 @@ pub struct ReturnRecord {
 /// The connections of the returns desk.
 pub struct ReturnsDesk {
     run: Arc<Run>,
-    clients: Vec<Client>,
+    clients: Vec<FailoverConnection>,
 }
 
 impl ReturnsDesk {
     pub async fn connect(run: Arc<Run>) -> anyhow::Result<Self> {
         let count = if run.arguments.returns_per_second > 0.0 { CONNECTION_COUNT } else { 0 };
-        let clients = (0..count).map(|index| {
-            run.cluster.nodes[run.list_client_nodes(index)[0]]
-                .connect_client(ClientKind::ReturnsDesk, index)
-        });
-        Ok(Self { clients: try_join_all(clients).await?, run })
+        let sql = "DELETE FROM sales WHERE sale_id = $1";
+        Ok(Self { clients: run.connect_clients(ClientKind::ReturnsDesk, count, sql).await?, run })
     }
 
     /// Deletes the sales of the returns from number `first_return` on.
@@ -51,9 +48,10 @@ impl ReturnsDesk {
         first_return: u64,
     ) -> anyhow::Result<Vec<ReturnRecord>> {
         let (dataset, rate) = (&self.run.dataset, self.run.arguments.returns_per_second);
-        let run_client = async |(index, client): (usize, &Client)| {
+        let client_count = self.clients.len();
+        let run_client = async |(index, mut client): (usize, FailoverConnection)| {
             let mut records = Vec::new();
-            let due_times = schedule.iter_due_times(rate).skip(index).step_by(self.clients.len());
+            let due_times = schedule.iter_due_times(rate).skip(index).step_by(client_count);
             for (number, due_time) in due_times {
                 let return_number = first_return + number;
                 anyhow::ensure!(
@@ -62,15 +60,29 @@ impl ReturnsDesk {
                 );
                 sleep_until(due_time).await;
                 let sale = dataset.generate_sale(compute_returned_index(dataset, return_number));
-                client
-                    .batch_execute(&format!("DELETE FROM sales WHERE sale_id = {}", sale.sale_id))
-                    .await?;
-                let commit = show_setting(client, "rumordb.last_commit").await?;
-                records.push(ReturnRecord { return_number, commit });
+                let write = |session| delete_sale(session, sale.sale_id, sale.store_id.into());
+                if let Some((commit, ())) = self.run.send_write(&mut client, schedule, write).await
+                {
+                    records.push(ReturnRecord { return_number, commit });
+                }
             }
             Ok(records)
         };
-        let records = try_join_all(self.clients.iter().enumerate().map(run_client)).await?;
+        let records = try_join_all(self.clients.into_iter().enumerate().map(run_client)).await?;
         Ok(records.into_iter().flatten().collect())
     }
+}
+
+async fn delete_sale(
+    session: Arc<Session>,
+    sale_id: i64,
+    store_id: i64,
+) -> anyhow::Result<(CommitId, ())> {
+    let client = &session.client;
+    if client.execute(&session.statement, &[&sale_id]).await? == 0 {
+        // An earlier attempt has deleted it. Each cut with this commit has that one too.
+        let sql = format!("UPDATE stores SET region = region WHERE store_id = {store_id}");
+        client.batch_execute(&sql).await?;
+    }
+    Ok((show_setting(client, "rumordb.last_commit").await?, ()))
 }

@@ -83,11 +83,16 @@ async fn poll_until_visible(
     let find_sale = move |session: Arc<Session>| async move {
         Ok(session.client.query_opt(&session.statement, &[&sale_id]).await?)
     };
-    while probe.acknowledgement_time.elapsed() < PROBE_TIMEOUT {
-        if connection.lock().await.send_request(POLL_TIMEOUT, find_sale).await.ok()?.is_some() {
-            return Some(Instant::now());
-        }
+    let deadline = probe.acknowledgement_time + PROBE_TIMEOUT;
+    while connection
+        .lock()
+        .await
+        .send_request(POLL_TIMEOUT, deadline, find_sale)
+        .await
+        .ok()?
+        .is_none()
+    {
         sleep(POLL_INTERVAL).await;
     }
-    None
+    Some(Instant::now())
 }

@@ -1,9 +1,7 @@
 //! The stores, which insert baskets of sales.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::Context;
 use bytes::BytesMut;
 use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,8 +22,6 @@ use super::{Run, Schedule};
 
 pub const BASKET_ROW_COUNT: u64 = 10;
 const SALES_COLUMN_COUNT: u64 = 8;
-/// A store that waits longer resends its basket to the next node.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the sales of live basket `basket_number`, each with its index in the data set.
 pub fn generate_basket(
@@ -90,7 +86,7 @@ impl Stores {
         for connection in self.connections {
             let (sender, receiver) = unbounded_channel();
             senders.push(sender);
-            tasks.spawn(write_due_baskets(self.run.dataset, schedule, connection, receiver));
+            tasks.spawn(write_due_baskets(self.run.clone(), schedule, connection, receiver));
         }
         let basket_rate = self.run.arguments.rows_per_second / BASKET_ROW_COUNT;
         for (number, due_time) in schedule.iter_due_times(basket_rate as f64) {
@@ -119,18 +115,20 @@ impl Stores {
 }
 
 async fn write_due_baskets(
-    dataset: Dataset,
+    run: Arc<Run>,
     schedule: Schedule,
     mut connection: FailoverConnection,
     mut receiver: UnboundedReceiver<DueBasket>,
 ) -> anyhow::Result<Vec<BasketRecord>> {
-    let mut baskets = Vec::new();
+    let (dataset, mut baskets) = (run.dataset, Vec::new());
     while let Some(DueBasket { basket_number, due_time, probe_sender }) = receiver.recv().await {
         let start_time = Instant::now();
         let request = |session| write_basket(session, dataset, basket_number);
-        let (commit, acknowledgement_time) =
-            (connection.send_request(ATTEMPT_TIMEOUT, request).await)
-                .with_context(|| format!("cannot write basket {basket_number}"))?;
+        let Some((commit, acknowledgement_time)) =
+            run.send_write(&mut connection, schedule, request).await
+        else {
+            continue;
+        };
         let timing = schedule.build_timing(
             connection.find_node_index(due_time),
             due_time,
@@ -204,7 +202,7 @@ pub fn build_parameters(
 
 /// An amount of money as a NUMERIC parameter.
 #[derive(Debug)]
-struct Cents(i64);
+pub struct Cents(pub i64);
 
 impl ToSql for Cents {
     fn to_sql(

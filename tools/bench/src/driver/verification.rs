@@ -29,13 +29,15 @@ pub struct Verdict {
     /// The driver never learns the id of such a commit.
     undecidable_count: usize,
     failure_count: usize,
+    failed_write_count: usize,
 }
 
 impl Verdict {
-    /// Fails if an answer was wrong or a query failed.
+    /// Fails if an answer was wrong or a request failed.
     pub fn require_success(&self) -> anyhow::Result<()> {
         anyhow::ensure!(self.wrong_count == 0, "{} answers were wrong", self.wrong_count);
         anyhow::ensure!(self.failure_count == 0, "{} queries failed", self.failure_count);
+        anyhow::ensure!(self.failed_write_count == 0, "{} writes failed", self.failed_write_count);
         Ok(())
     }
 }
@@ -112,7 +114,8 @@ impl Models {
 /// Checks the answers in `records`, which are sorted by their start, and hold every write since
 /// the first of them started.
 pub fn verify_answers(dataset: &Dataset, records: &[Record]) -> Verdict {
-    let mut verdict = Verdict::default();
+    let failed_write_count = records.iter().map(Record::count_failed_writes).sum();
+    let mut verdict = Verdict { failed_write_count, ..Verdict::default() };
     let queries = records.iter().flat_map(|record| &record.queries);
     let queries =
         queries.sorted_by_key(|query| query.timing.compute_end_microseconds()).collect_vec();
@@ -168,14 +171,12 @@ pub fn verify_answers(dataset: &Dataset, records: &[Record]) -> Verdict {
                 count_repeat_purchases(dataset, generate_sales(dataset, &returns, baskets))
             }
         };
-        let mut excluded_baskets = origins
-            .iter()
-            .flat_map(|origin| &origin.writes[origin.applied_count..])
-            .filter_map(|write| write.get_basket());
+        let mut uncertain_writes = records.iter().flat_map(|record| &record.uncertain_writes);
         if answer.rows == expected_rows {
             verdict.exact_count += 1;
-        } else if excluded_baskets.any(|basket| {
-            basket.is_resent && basket.timing.due_microseconds < timing.compute_end_microseconds()
+        } else if uncertain_writes.any(|write| {
+            write.start_microseconds < timing.compute_end_microseconds()
+                && write.commit.as_ref().is_none_or(|commit| !commit.is_in_cut(&answer.cut))
         }) {
             verdict.undecidable_count += 1;
         } else {
