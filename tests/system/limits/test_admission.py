@@ -5,7 +5,6 @@ import time
 from contextlib import suppress
 
 import psycopg
-import pytest
 
 
 def check_short_query(start_cluster, analyst_count):
@@ -65,7 +64,6 @@ def check_short_query(start_cluster, analyst_count):
             thread.join()
 
 
-@pytest.mark.xfail(strict=True, reason="every query waits in one queue")
 def test_short_query_does_not_wait_for_long_ones(start_cluster):
     check_short_query(start_cluster, analyst_count=200)
 
@@ -107,7 +105,6 @@ def check_statements_beside_cursors(start_cluster, cursor_count):
         thread.join()
 
 
-@pytest.mark.xfail(strict=True, reason="idle cursors count as running queries")
 def test_statements_beside_idle_cursors_do_not_wait_for_a_long_query(start_cluster):
     check_statements_beside_cursors(start_cluster, cursor_count=12)
 

@@ -192,7 +192,7 @@ impl Admission {
             .iter()
             .zip(&decisions)
             .for_each(|(ticket, &is_paused)| ticket.set_paused(is_paused));
-        for index in choose_preempted_queries(&usages, &decisions, limit) {
+        for index in choose_preempted_queries(&usages, &decisions, limit, available_size) {
             tickets[index].preemption.notify_waiters();
         }
         if free_size == 0 {

@@ -34,6 +34,8 @@ pub struct Usage {
     pub is_blocked: bool,
     /// Whether a task of it has started again to free its memory.
     pub was_preempted: bool,
+    /// Whether it has run since it started or was last preempted.
+    pub has_run: bool,
     /// See [`super::ResourceShare::role_hash`].
     pub role_hash: u64,
 }
@@ -41,6 +43,11 @@ pub struct Usage {
 /// Returns the reservation up to which a query is small, on a node with `memory_limit`.
 pub fn compute_small_size(memory_limit: usize) -> usize {
     memory_limit / 128
+}
+
+/// Returns whether the process has too little `free_size` for other queries than the oldest.
+fn is_process_full(memory_limit: usize, free_size: usize) -> bool {
+    free_size < memory_limit / 8
 }
 
 /// Returns whether to pause each of `queries`, which are ordered from oldest to newest.
@@ -61,6 +68,8 @@ pub fn choose_paused_queries(
     };
     let other_size =
         queries.iter().map(|query| query.memory_size).sum::<usize>() - queries[oldest].memory_size;
+    let stalled_queries = queries.iter().filter(|query| query.idle_time >= STALL_TIMEOUT);
+    let stalled_size = stalled_queries.map(|query| query.memory_size).sum::<usize>();
     let spare_size = free_size.saturating_add(queries[oldest].memory_size);
     let (mut running_count, mut running_roles) = (0, HashSet::from([queries[oldest].role_hash]));
     for index in (oldest + 1..queries.len()).sorted_by_key(|&index| queries[index].get_level()) {
@@ -69,12 +78,13 @@ pub fn choose_paused_queries(
             !query.was_preempted && query.memory_size <= compute_small_size(memory_limit);
         let is_long = query.get_level() > 0;
         let (max_other_size, min_spare_size) = match (query.may_overtake(memory_limit), is_small) {
-            (true, true) => (memory_limit / 2, 0),
+            // Waiting frees no memory of a stalled query, so these share half of the rest.
+            (true, true) => (memory_limit.midpoint(stalled_size), 0),
             (true, false) | (false, true) => (memory_limit / 2, memory_limit / 2),
             (false, false) => (memory_limit / 4, memory_limit / 4 * 3),
         };
         is_paused[index] = other_size > max_other_size
-            || free_size < memory_limit / 8
+            || is_process_full(memory_limit, free_size)
             || spare_size < min_spare_size
             || (is_long
                 && running_count >= CONCURRENT_QUERY_COUNT
@@ -92,10 +102,14 @@ pub fn choose_paused_queries(
 /// Each long query takes memory before it is known to be long. Without preemption, many of them would
 /// fill the half that short queries need. While a short query is paused, the newest long ones are preempted until the rest hold 3/8 of
 /// `memory_limit`. They continue only when the queries other than the oldest hold under a quarter.
+///
+/// If the process lacks `free_size` for the short query, the paused ones hold memory that they have not
+/// reserved. Then all that are no longer short are preempted.
 pub fn choose_preempted_queries(
     queries: &[Usage],
     is_paused: &[bool],
     memory_limit: usize,
+    free_size: usize,
 ) -> Vec<usize> {
     let is_blocked =
         |(query, &is_paused): (&Usage, _)| is_paused && query.may_overtake(memory_limit);
@@ -106,9 +120,11 @@ pub fn choose_preempted_queries(
     let is_excessive = |&index: &usize| {
         let query = queries[index];
         paused_size += query.memory_size;
-        paused_size > memory_limit / 8 * 3
-            && query.memory_size > compute_small_size(memory_limit)
-            && query.idle_time < STALL_TIMEOUT
+        let holds_reserved_memory = paused_size > memory_limit / 8 * 3
+            && query.memory_size > compute_small_size(memory_limit);
+        let holds_unreserved_memory =
+            is_process_full(memory_limit, free_size) && query.has_run && query.get_level() > 0;
+        (holds_reserved_memory || holds_unreserved_memory) && query.idle_time < STALL_TIMEOUT
     };
     let indices = is_paused.iter().positions(|&is_paused| is_paused);
     // Of the queries that may still be short, one that has waited longer is more probably long.
@@ -147,6 +163,7 @@ mod tests {
             idle_time: Duration::from_millis(idle_milliseconds),
             is_blocked: false,
             was_preempted: false,
+            has_run: true,
             role_hash: 0,
         }
     }
@@ -187,11 +204,11 @@ mod tests {
         let mut queries = [long, long, long, long, long, long, short].map(|one| build_usage(&one));
         let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
         assert_eq!(is_paused, [false, true, true, true, true, true, true]);
-        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [3, 4, 5]);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280, usize::MAX), [3, 4, 5]);
         queries[3..6].fill(Usage { memory_size: 0, was_preempted: true, ..build_usage(&long) });
         let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
         assert_eq!(is_paused, [false, true, true, true, true, true, false]);
-        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [0; 0]);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280, usize::MAX), [0; 0]);
     }
 
     #[test]
@@ -199,13 +216,27 @@ mod tests {
         let mut queries = vec![build_usage(&(20, 70, 0)); 11];
         queries.push(build_usage(&(40, 20, 0)));
         let is_paused = choose_paused_queries(&queries, 1280, usize::MAX);
-        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280), [4, 3, 2, 1]);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280, usize::MAX), [4, 3, 2, 1]);
     }
 
     #[test]
     fn small_short_query_runs_while_the_oldest_lacks_spare_memory() {
         let queries = [(900, 0, 0), (900, 5, 0), (1, 5, 0)].map(|one| build_usage(&one));
         assert_eq!(choose_paused_queries(&queries, 1280, 200), [false, true, false]);
+    }
+
+    #[test]
+    fn small_short_query_runs_beside_the_memory_of_stalled_queries() {
+        assert_eq!(list_running(&[(9, 700, 5000), (900, 0, 0), (900, 5, 0), (1, 5, 0)]), [0, 1, 3]);
+    }
+
+    #[test]
+    fn full_process_preempts_paused_queries_without_reservations_once() {
+        let mut queries =
+            [(900, 0, 0), (20, 0, 0), (20, 0, 0), (0, 0, 0)].map(|one| build_usage(&one));
+        (queries[2].was_preempted, queries[2].has_run) = (true, false);
+        let is_paused = choose_paused_queries(&queries, 1280, 100);
+        assert_eq!(choose_preempted_queries(&queries, &is_paused, 1280, 100), [1]);
     }
 
     #[test]

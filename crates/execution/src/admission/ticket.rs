@@ -87,7 +87,8 @@ struct Activity {
     running_poll_count: usize,
     active_at: Instant,
     is_paused: bool,
-    was_preempted: bool,
+    /// The value of `cpu_time` at the last preemption.
+    preempted_cpu_time: Option<Duration>,
     /// The tasks that were polled during the pause.
     wakers: Vec<Waker>,
 }
@@ -99,7 +100,7 @@ impl Ticket {
             running_poll_count: 0,
             active_at: Instant::now(),
             is_paused: false,
-            was_preempted: false,
+            preempted_cpu_time: None,
             wakers: Vec::new(),
         };
         Self {
@@ -161,13 +162,14 @@ impl Ticket {
     /// Runs `future`, or drops it and returns `None` if the node preempts the query.
     pub async fn run_until_preempted<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
-            biased;
-            output = future => Some(output),
-            () = self.preemption.notified() => {
-                self.activity.lock().was_preempted = true;
-                None
-            }
-        }
+                   biased;
+                   output = future => Some(output),
+                   () = self.preemption.notified() => {
+                       let mut activity = self.activity.lock();
+        activity.preempted_cpu_time = Some(activity.cpu_time);
+                       None
+                   }
+               }
     }
 
     /// Runs `acquisition`, and meanwhile sets [`Usage::is_blocked`] between the polls of the query.
@@ -221,7 +223,8 @@ impl Ticket {
             is_blocked: !is_active
                 && self.lock_waiter_count.load(Relaxed) > 0
                 && self.shared_build_count.load(Relaxed) == 0,
-            was_preempted: activity.was_preempted,
+            was_preempted: activity.preempted_cpu_time.is_some(),
+            has_run: activity.cpu_time > activity.preempted_cpu_time.unwrap_or_default(),
             role_hash: self.share.role_hash,
         }
     }
