@@ -143,9 +143,11 @@ impl Executor {
             background_runtime: ThreadPool::start_background()?,
         });
         executor.register_services();
-        tokio::spawn(relay::maintain_connections(Arc::downgrade(&executor)));
-        let maintenance = crate::scan::maintain_indexes(Arc::downgrade(&executor));
-        executor.get_background_runtime().spawn(maintenance);
+        executor.spawn_background_task(&Handle::current(), relay::maintain_connections);
+        executor.spawn_background_task(
+            executor.get_background_runtime(),
+            crate::scan::maintain_indexes,
+        );
         Ok(executor)
     }
 

@@ -11,6 +11,7 @@ mod unary_plan;
 
 mod admission;
 mod aggregate;
+mod background_tasks;
 mod batch;
 mod batch_size;
 mod codec;

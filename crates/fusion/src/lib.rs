@@ -29,8 +29,9 @@ pub use lookup::{
 };
 pub use node::FusedScanNode;
 pub use partials::{
-    PartialAggregates, PartialSummary, count_partial_aggregates, list_aggregated_tables,
-    list_view_values, start_partial_aggregates, summarize_partial_aggregates,
+    PartialAggregates, PartialSummary, count_discarded_aggregates, count_partial_aggregates,
+    list_aggregated_tables, list_view_values, start_partial_aggregates,
+    summarize_partial_aggregates,
 };
 pub use physical::FusionCodec;
 pub use rewrite::{FusionOptions, PlanningContext, fuse_plan};

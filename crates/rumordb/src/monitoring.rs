@@ -149,6 +149,23 @@ impl Collector for NodeCollector {
         ] {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
+        let discards = rumordb_query::count_discarded_aggregates(&self.0).into_iter();
+        encode_family(
+            &mut encoder,
+            [
+                "discarded_aggregates",
+                "Partial aggregates of segments that were discarded",
+                "reason",
+            ],
+            discards.map(|(reason, count)| (reason.to_owned(), ConstCounter::new(count))),
+        )?;
+        let help = "Panics after which a background task of queries was restarted";
+        ConstCounter::new(self.0.count_background_panics()).encode(encoder.encode_descriptor(
+            "background_panics",
+            help,
+            None,
+            MetricType::Counter,
+        )?)?;
         let lags = health
             .region_lags
             .into_iter()

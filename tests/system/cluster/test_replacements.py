@@ -6,7 +6,6 @@ import signal
 import time
 
 import psycopg
-import pytest
 from support.backlogs import (
     CREATE_SALES_TABLE,
     start_nodes,
@@ -200,7 +199,6 @@ def check_standby_aggregates(start_cluster, is_grown):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the maintenance task panics")
 def test_standby_replicas_keep_partial_aggregates_after_growth(start_cluster):
     check_standby_aggregates(start_cluster, is_grown=True)
 

@@ -1,6 +1,5 @@
 """The partial aggregates of a count that depends on a dimension."""
 
-import pytest
 from support.cluster import fetch_rows, fetch_value
 
 
@@ -30,7 +29,6 @@ def assert_aggregate_is_kept(cluster, aggregate, expected_value):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the build panics")
 def test_count_with_a_filter_on_a_dimension_is_kept_without_a_panic(default_cluster):
     assert_aggregate_is_kept(
         default_cluster, "count(*) FILTER (WHERE category = 'category-1')", 20000

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from support.cluster import fetch_rows, fetch_value, read_panic_messages, run_rumordb
 
 SALE_COUNT = 2_000_000
@@ -76,7 +75,6 @@ def assert_standby_replicas_have_partial_aggregates(cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the maintenance task panics")
 def test_standby_replicas_build_partial_aggregates_after_partition_split(start_cluster):
     cluster = start_cluster(node_count=3)
     add_nodes(cluster, 3)
@@ -90,7 +88,6 @@ def test_standby_replicas_build_partial_aggregates_after_partition_split_control
     assert_standby_replicas_have_partial_aggregates(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="the build panics")
 def test_count_with_dimension_filter_gets_partial_aggregates(start_cluster):
     cluster = start_cluster(node_count=1, memory_mib=1024)
     create_sales_tables(cluster)
@@ -135,7 +132,6 @@ def test_timestamptz_literal_does_not_use_partial_aggregates_of_timestamp_litera
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the key's expression is not kept")
 def test_floating_point_group_key_gets_partial_aggregates(start_cluster):
     cluster = start_cluster(node_count=1, memory_mib=1024)
     create_sales_tables(cluster)
@@ -151,3 +147,20 @@ def test_floating_point_group_key_gets_partial_aggregates_control(start_cluster)
         cluster,
         "SELECT i.weight::int, count(*) FROM sales s JOIN items i USING (item_id) GROUP BY 1",
     )
+
+
+def test_extremes_of_floats_get_exact_partial_aggregates(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=1024)
+    create_sales_tables(cluster)
+    cluster.run_statements(
+        "UPDATE items SET weight = (ARRAY['-0', 'NaN', '-Infinity', NULL, '-2.5'])[1 + item_id % 5]::float8"
+        " WHERE item_id % 10 < 5 OR item_id % 7 = 0"
+    )
+    for query in (
+        "SELECT i.category, min(i.weight)::text, max(i.weight)::text, count(i.weight)",
+        "SELECT coalesce(i.weight::text, ''), count(*)",
+    ):
+        keys = "i.weight" if "coalesce" in query else "i.category"
+        assert_partial_aggregates_serve_query(
+            cluster, f"{query} FROM sales s JOIN items i USING (item_id) GROUP BY {keys}"
+        )

@@ -3,11 +3,11 @@
 import json
 import shutil
 import time
-import urllib.request
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import connect_session
+from support.metrics import fetch_metrics
 
 SETUP = [
     "CREATE TABLE events (id int PRIMARY KEY, day date NOT NULL, data text)",
@@ -45,11 +45,6 @@ def wait_for_discard(connection):
         DISCARD_TIMEOUT_SECONDS,
         "the expired rows have left the disks",
     )
-
-
-def fetch_metrics(cluster, index):
-    url = f"http://{cluster.nodes[index]['http_address']}/metrics"
-    return urllib.request.urlopen(url, timeout=10).read().decode().splitlines()
 
 
 def test_stopped_node_is_named_and_keeps_expired_rows_on_disk_until_it_returns(start_cluster):

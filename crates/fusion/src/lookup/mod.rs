@@ -24,7 +24,7 @@ mod slices;
 
 pub(crate) use cache::{
     Audience, CacheReader, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows,
-    RefreshCut, RowReader,
+    MISSING_LABEL_STATE, RefreshCut, RowReader,
 };
 pub use cache::{
     count_spilled_blocks, count_uncached_segments, limit_dimension_cache, list_cached_values,

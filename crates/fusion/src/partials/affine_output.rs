@@ -40,12 +40,16 @@ impl AffineOutput {
                 function.get_merge_function() == AggregateFunction::Sum
                     && analysis.is_affine(&argument.0)
             };
+            // A count depends only on whether its argument is NULL.
+            let has_slope = |Aggregate { function, argument }: &Aggregate| {
+                *function == AggregateFunction::Sum && !analysis.is_constant(&argument.0)
+            };
             Expr::from(column.clone())
                 .get_type(schema)
                 .is_ok_and(|found| get_type_scale(&found).and(get_type_bounds(&found)).is_some())
                 && filters.chain(&view.outputs).all(|other| analysis.is_constant(&other.0))
                 && aggregates.iter().all(is_supported)
-                && aggregates.iter().any(|aggregate| !analysis.is_constant(&aggregate.argument.0))
+                && aggregates.iter().any(has_slope)
         })
     }
 

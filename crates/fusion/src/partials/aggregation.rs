@@ -69,8 +69,9 @@ impl ViewProgram {
         let (mut results, mut outputs) = (vec![(AggregateFunction::Count, 0)], Vec::new());
         for aggregate in aggregates {
             let mut argument = aggregate.argument.0.clone();
-            // Only a count has an argument that is no integer.
-            if get_type_bounds(&argument.get_type(&schema).map_err(convert_error)?).is_none() {
+            if aggregate.function == AggregateFunction::Count
+                && get_type_bounds(&argument.get_type(&schema).map_err(convert_error)?).is_none()
+            {
                 argument = when(argument.is_not_null(), lit(true)).end().map_err(convert_error)?;
             }
             let argument = find_or_append(&mut arguments, Expression(argument));
@@ -93,7 +94,10 @@ impl ViewProgram {
             Program::compile_program(view, pool, |compiler| {
                 Ok((
                     compiler.compile_group_keys(&view.outputs)?,
-                    compiler.compile_values(&arguments)?,
+                    arguments
+                        .iter()
+                        .map(|argument| compiler.compile_number(argument))
+                        .try_collect()?,
                     compiler.compile_values(&slope_arguments)?,
                 ))
             })?;

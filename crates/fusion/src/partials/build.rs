@@ -4,11 +4,12 @@
 //! price costs something for each segment.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_execution::TaskEnvironment;
+use rumordb_execution::{QueryId, TaskEnvironment};
 use rumordb_kernels::{Groups, IntegerVector};
 use rumordb_sql::convert_error;
 use rumordb_storage::{CacheFile, SnapshotPart};
@@ -18,7 +19,9 @@ use tokio::sync::OwnedMutexGuard;
 use super::PartialAggregates;
 use super::aggregation::{SlopeVisitor, ViewProgram};
 use super::cache::ViewCache;
-use super::partial::{Label, MatchedPartial, Members, Partial, count_rows, list_excluded_rows};
+use super::partial::{
+    Label, MatchedPartial, Members, Partial, count_rows, list_excluded_rows, list_parts,
+};
 use super::slope_collector::{SLOPE_BYTES_PER_ROW, SegmentSlopes, SlopeCollector};
 use super::slope_table::PageStorage;
 use super::slopes::merge_slopes;
@@ -57,7 +60,7 @@ const MAX_MEMORY_RETRY_COUNT: usize = 20;
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The errors that say nothing about the segment.
-const TRANSIENT_STATES: [SqlState; 3] =
+pub(super) const TRANSIENT_STATES: [SqlState; 3] =
     [SqlState::OUT_OF_MEMORY, SqlState::QUERY_CANCELED, SqlState::DATA_UNAVAILABLE];
 
 /// The partial aggregates that one task builds.
@@ -67,6 +70,8 @@ pub(super) struct Build {
     /// The number of rows that the view serves.
     pub total_row_count: usize,
     pub purpose: Purpose,
+    /// Whether it replaces partial aggregates that still serve, so that its rows count for no query.
+    pub is_replacement: bool,
     pub environment: Arc<TaskEnvironment>,
 }
 
@@ -103,7 +108,10 @@ pub(super) async fn run_build(build: Build, lock: OwnedMutexGuard<()>) -> Vec<Ma
         let result = executor.run_measured(query, build_partials(build)).await;
         if let Err(error) = &result {
             tracing::debug!(%error, "cannot build partial aggregates");
-            view.record_failure(purpose);
+            match error.state {
+                SqlState::DATA_UNAVAILABLE => view.record_unavailable_build(),
+                _ => view.record_failure(purpose),
+            }
         }
         drop(lock);
         result
@@ -112,6 +120,58 @@ pub(super) async fn run_build(build: Build, lock: OwnedMutexGuard<()>) -> Vec<Ma
     let node = environment.get_executor().get_network().get_node_id();
     environment.add_call_metrics(node, 0, 0, cpu_time);
     partials
+}
+
+/// Builds those of `partials` again that need a replacement, in the background and one at a time. Each
+/// serves queries until its replacement is stored. One run of the maintenance replaces only one, and waits
+/// for it, so that the pause after the run applies.
+pub(super) async fn start_replacements(
+    view: &Arc<View>,
+    partials: &[MatchedPartial],
+    purpose: Purpose,
+    environment: &Arc<TaskEnvironment>,
+) {
+    let is_due =
+        |matched: &&MatchedPartial| matched.partial.members.needs_replacement.load(Relaxed);
+    let max_count = if purpose == Purpose::Query { usize::MAX } else { 1 };
+    let total_row_count = count_rows(list_parts(partials));
+    let plan_build = |MatchedPartial { partial, parts }: &MatchedPartial| {
+        let (view, environment) = (Arc::clone(view), Arc::clone(environment));
+        let build = Build {
+            view,
+            parts: parts.clone(),
+            total_row_count,
+            purpose,
+            is_replacement: true,
+            environment,
+        };
+        (Arc::clone(&partial.members), build)
+    };
+    let builds = partials.iter().filter(is_due).take(max_count).map(plan_build).collect_vec();
+    if !builds.is_empty()
+        && let Some(lock) = view.try_acquire_replacement_lock()
+    {
+        // With the task's own id, admission control would treat its query as a long one.
+        let (executor, query) =
+            (Arc::clone(environment.get_executor()), QueryId::generate_random());
+        let task = tokio::spawn(async move {
+            for (members, build) in builds {
+                if members.needs_replacement.swap(false, Relaxed)
+                    && let Err(error) = executor.run_measured(query, build_partials(build)).await
+                {
+                    tracing::debug!(%error, "cannot replace a partial aggregate");
+                    members
+                        .needs_replacement
+                        .store(TRANSIENT_STATES.contains(&error.state), Relaxed);
+                    break;
+                }
+            }
+            drop(lock);
+        });
+        if purpose == Purpose::Maintenance {
+            let _ = task.await;
+        }
+    }
 }
 
 /// Returns whether the segment of `part` can share its partial aggregate of `view` with others.
@@ -284,7 +344,9 @@ impl Builder {
         let mut collector = compiled.create_collector(scan.count_rows());
         let mut reader = VectorReader::new(scan);
         while let vector_indices @ [_, ..] = scan.claim_vectors() {
-            environment.add_rows_scanned(scan.count_rows_of(vector_indices) as u64);
+            if !self.build.is_replacement {
+                environment.add_rows_scanned(scan.count_rows_of(vector_indices) as u64);
+            }
             let mut batches = Batches::new(vector_indices, scan.program.get_steps());
             while batches.select_batch(&mut reader)? {
                 let has_slopes = slopes.is_some();
@@ -340,7 +402,11 @@ impl Builder {
         let segments =
             parts.iter().map(|part| (part.segment.get_id(), Arc::downgrade(&part.segment)));
         let partial = Partial {
-            members: Arc::new(Members { segments: segments.collect(), is_unmerged }),
+            members: Arc::new(Members {
+                segments: segments.collect(),
+                is_unmerged,
+                needs_replacement: false.into(),
+            }),
             excluded_rows: list_excluded_rows(&parts),
             label: Arc::clone(&self.label),
             base: groups.map(Arc::new),

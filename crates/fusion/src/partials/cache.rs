@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use rumordb_execution::Executor;
 use rumordb_types::{PartitionId, ReclaimableCache};
 
-use super::definition::remove_estimates;
+use super::definition::normalize_view;
+use super::discards::{DiscardCounts, DiscardReason};
 use super::view::{Purpose, View};
 use crate::resources::get_memory_limit;
 use crate::specification::ScanSpecification;
@@ -34,11 +35,12 @@ pub(super) struct ViewCache {
     /// The bytes by which [`ReclaimableCache::set_size_limit`] has lowered the capacity.
     reclaimed_size: AtomicUsize,
     views: Mutex<HashMap<ViewKey, Arc<View>>>,
+    pub discard_counts: Arc<DiscardCounts>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
 struct ViewKey {
-    /// It includes the schemas of its tables, so a query never meets a view from before a change of those.
+    /// It includes the columns that it reads, so a query never meets a view from before a change of those.
     specification: ScanSpecification,
     partition: PartitionId,
     /// The number of erasures in the cuts of its tasks. So no view outlives an erasure.
@@ -83,9 +85,16 @@ impl ViewCache {
         erasure_count: usize,
     ) -> Arc<View> {
         let key =
-            ViewKey { specification: remove_estimates(specification), partition, erasure_count };
+            ViewKey { specification: normalize_view(specification), partition, erasure_count };
         let interner_limit = self.get_max_capacity() / VIEW_SHARE_DIVISOR;
-        let create_view = || Arc::new(View::new(specification.clone(), partition, interner_limit));
+        let create_view = || {
+            Arc::new(View::new(
+                specification.clone(),
+                partition,
+                interner_limit,
+                Arc::clone(&self.discard_counts),
+            ))
+        };
         let view = Arc::clone(self.views.lock().entry(key).or_insert_with(create_view));
         view.record_opening();
         view
@@ -107,6 +116,9 @@ impl ViewCache {
         views.extend(entries.skip_while(|(_, view)| {
             let is_evicted = size > capacity || view_count > MAX_VIEW_COUNT;
             (size, view_count) = (size.saturating_sub(view.measure_size()), view_count - 1);
+            if is_evicted {
+                view.record_discard(DiscardReason::Evicted);
+            }
             is_evicted
         }));
     }
@@ -135,9 +147,17 @@ pub(super) async fn sweep_periodically(executor: Weak<Executor>) {
             let is_used = usage.open_time.elapsed() < UNUSED_RETENTION_PERIOD
                 || usage.hit_time.is_some_and(|time| time.elapsed() < RETENTION_PERIOD);
             let erasure_count = storage.count_erasures(key.partition, None);
-            is_used
-                && !view.is_exhausted()
-                && erasure_count.is_ok_and(|count| count == key.erasure_count)
+            let reason = if erasure_count.ok() != Some(key.erasure_count) {
+                DiscardReason::Erased
+            } else if !is_used {
+                DiscardReason::Unused
+            } else if view.is_exhausted() {
+                DiscardReason::Exhausted
+            } else {
+                return true;
+            };
+            view.record_discard(reason);
+            false
         });
         let has_disk_space = storage.has_space_for_cache(0);
         cache.list_views().iter().for_each(|view| view.remove_obsolete_partials(has_disk_space));

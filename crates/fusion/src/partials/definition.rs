@@ -18,13 +18,13 @@ use rumordb_kernels::{AggregateFunction, PartialAggregator, get_type_bounds};
 use rumordb_segment::Segment;
 use rumordb_sql::{build_date_trunc, convert_error};
 use rumordb_types::array::build_array;
-use rumordb_types::{ColumnId, SqlResult, TableSchema};
+use rumordb_types::{ColumnId, Distribution, SqlResult, TableSchema};
 
 use super::linear_sum::{LinearFunction, simplify_null_tests};
 use crate::scan::plan_expression;
 use crate::sink::find_or_append;
 use crate::specification::{
-    Aggregate, DimensionSource, Expression, Lookup, LookupKind, LookupMethod, Reduction,
+    Aggregate, Dimension, DimensionSource, Expression, Lookup, LookupKind, LookupMethod, Reduction,
     ScanSpecification, Step, build_lookup_column, build_schema,
 };
 
@@ -255,8 +255,10 @@ pub(super) fn is_supported(scan: &ScanSpecification) -> bool {
         return false;
     };
     let is_exact = |Aggregate { function, argument }: &Aggregate| {
-        *function == AggregateFunction::Count
-            || argument.0.get_type(&schema).is_ok_and(|found| get_type_bounds(&found).is_some())
+        matches!(
+            function,
+            AggregateFunction::Count | AggregateFunction::Min | AggregateFunction::Max
+        ) || argument.0.get_type(&schema).is_ok_and(|found| get_type_bounds(&found).is_some())
     };
     let is_star_join = |lookup: &Lookup| {
         lookup.dimension.source == DimensionSource::PrimaryKey
@@ -295,16 +297,57 @@ pub(super) fn find_key_column(lookup: &Lookup, table: &TableSchema) -> Option<us
     table.find_column_by_name(&column.name).filter(has_integers)
 }
 
-/// Returns `view` without what the planner's estimates have chosen, so that it identifies the view.
-pub(super) fn remove_estimates(view: &ScanSpecification) -> ScanSpecification {
+/// Returns what identifies `view`, for which [`is_supported`] must hold. That omits what the planner's
+/// estimates have chosen, and the columns that the view does not read.
+pub(super) fn normalize_view(view: &ScanSpecification) -> ScanSpecification {
     let mut view = ScanSpecification { is_maintenance: false, ..view.clone() };
+    let mut expressions = view.outputs.iter().collect_vec();
+    if let Reduction::Aggregates(aggregates) = &view.reduction {
+        expressions.extend(aggregates.iter().map(|aggregate| &aggregate.argument));
+    }
     for step in &mut view.steps {
-        if let Step::Lookup(lookup) = step {
-            (lookup.method, lookup.is_small) = (LookupMethod::SendKeys, false);
-            lookup.large_columns.clear();
+        match step {
+            Step::Filter(filter) => expressions.push(filter),
+            Step::Lookup(lookup) => {
+                (lookup.method, lookup.is_small) = (LookupMethod::SendKeys, false);
+                lookup.large_columns.clear();
+                let Dimension { table, filters, outputs, .. } = &mut lookup.dimension;
+                *table = remove_unread_columns(table, filters.iter().chain(&*outputs));
+                expressions.extend(&lookup.keys);
+            }
         }
     }
+    view.table = remove_unread_columns(&view.table, expressions);
     view
+}
+
+/// Returns `table` with only its key columns and those that `expressions` name.
+fn remove_unread_columns<'a>(
+    table: &TableSchema,
+    expressions: impl IntoIterator<Item = &'a Expression>,
+) -> Arc<TableSchema> {
+    let columns = expressions.into_iter().flat_map(|expression| expression.0.column_refs());
+    let read_indices = columns
+        .filter(|column| column.relation.is_none())
+        .filter_map(|column| table.find_column_by_name(&column.name));
+    let mut indices = Vec::new();
+    let mut map_indices = |keys: &[usize]| {
+        keys.iter().map(|&index| find_or_append(&mut indices, index)).collect_vec()
+    };
+    let primary_key = map_indices(&table.primary_key);
+    let distribution = match &table.distribution {
+        Distribution::Hash(keys) => Distribution::Hash(map_indices(keys)),
+        Distribution::Replicated => Distribution::Replicated,
+    };
+    map_indices(&read_indices.sorted_unstable().collect_vec());
+    let columns = indices.into_iter().map(|index| table.columns[index].clone()).collect();
+    Arc::new(TableSchema {
+        id: table.id,
+        name: table.name.clone(),
+        columns,
+        primary_key,
+        distribution,
+    })
 }
 
 /// Returns one bit for each of the Boolean `results`, which is set where it is true.

@@ -94,7 +94,7 @@ async fn run_if_due(
         return Ok(());
     }
     last_runs.insert(key, (Instant::now(), read_plan.cut.vector.clone()));
-    read_plan.replicas[view.partition.0 as usize] = vec![node];
+    read_plan.replicas[view.partition.get_index()] = vec![node];
     if run_view(&executor, &view, read_plan).await? {
         last_runs.remove(&key);
     }

@@ -24,6 +24,7 @@ mod changes;
 mod correction;
 mod definition;
 mod dimensions;
+mod discards;
 mod known_rows;
 mod linear_sum;
 mod maintenance;
@@ -61,8 +62,8 @@ pub fn start_partial_aggregates(executor: &Arc<Executor>) {
     let cache = executor.get_node_state::<cache::ViewCache>();
     cache.enable_cache(executor.get_memory_pool());
     executor.register_cache(Arc::<cache::ViewCache>::downgrade(&cache));
-    executor.get_runtime().spawn(cache::sweep_periodically(Arc::downgrade(executor)));
-    executor.get_runtime().spawn(maintenance::maintain_periodically(Arc::downgrade(executor)));
+    executor.spawn_background_task(executor.get_runtime(), cache::sweep_periodically);
+    executor.spawn_background_task(executor.get_runtime(), maintenance::maintain_periodically);
 }
 
 /// If `operator` is a scan that qualifies for partial aggregates, returns its table and then its dimensions.
@@ -91,6 +92,11 @@ pub fn summarize_partial_aggregates(executor: &Executor) -> Vec<PartialSummary> 
 /// Returns the number of segments that have a partial aggregate on this node, once for each view.
 pub fn count_partial_aggregates(executor: &Executor) -> usize {
     summarize_partial_aggregates(executor).iter().map(|summary| summary.member_count).sum()
+}
+
+/// Returns, for each reason, the number of segments whose partial aggregates this node has discarded.
+pub fn count_discarded_aggregates(executor: &Executor) -> Vec<(&'static str, u64)> {
+    executor.get_node_state::<cache::ViewCache>().discard_counts.list_counts()
 }
 
 /// Returns the interned values of each dimension column of each view that this node keeps.

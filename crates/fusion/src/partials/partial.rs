@@ -1,5 +1,6 @@
 //! The partial aggregate of one or several segments at one cut.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use roaring::RoaringBitmap;
@@ -34,6 +35,8 @@ pub(super) struct Members {
     pub segments: Vec<(u64, Weak<Segment>)>,
     /// Whether they are final segments that were built with few others, so that a later build may merge them.
     pub is_unmerged: bool,
+    /// Whether the partial aggregate should be built again, with the slopes of all keys. It serves until then.
+    pub needs_replacement: AtomicBool,
 }
 
 /// A cut, and some rows of each dimension at that cut.

@@ -12,14 +12,17 @@ use rumordb_storage::SnapshotPart;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::PartialAggregates;
-use super::build::{Build, MAX_MEMBER_COUNT, MIN_MERGED_COUNT, is_mergeable, run_build};
+use super::build::{
+    Build, MAX_MEMBER_COUNT, MIN_MERGED_COUNT, TRANSIENT_STATES, is_mergeable, run_build,
+    start_replacements,
+};
 use super::cache::ViewCache;
 use super::changes::ChangeReader;
 use super::correction::{Corrector, list_labels};
 use super::definition::{Definition, Lifting, is_supported};
 use super::partial::{MatchedPartial, count_rows, list_parts};
 use super::view::{Purpose, View};
-use crate::lookup::Audience;
+use crate::lookup::{Audience, MISSING_LABEL_STATE};
 use crate::scan::Program;
 use crate::specification::{Reduction, ScanSpecification};
 
@@ -33,7 +36,7 @@ const MAX_UNAWAITED_ROW_COUNT: usize = 1 << 18;
 /// rows. So a query that needs the same locks or owners waits only briefly.
 const STEP_ROW_COUNT: usize = 1 << 22;
 /// If the owners of a dimension do not answer, a task asks again once for each so many rows of the view.
-/// A new build of those would load the owners far more.
+/// A scan of those would load the owners far more.
 const ROWS_PER_RETRY: usize = 1 << 24;
 const MAX_RETRY_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -48,7 +51,8 @@ pub(crate) async fn read_partial_aggregates(
     environment: &Arc<TaskEnvironment>,
 ) -> Option<Vec<RecordBatch>> {
     let (definition, view, candidates) = choose_view(scan, program, parts, environment)?;
-    let mut partials = load_partials(&view, parts, &candidates, Purpose::Query, environment).await;
+    let mut partials =
+        load_partials(&view, parts, &candidates, Purpose::Query, environment).await?;
     let candidate_ids: HashSet<_> = candidates.iter().map(|part| part.segment.get_id()).collect();
     // No row of another member passes the filters of the scan, which the definition applies to the groups.
     partials
@@ -97,7 +101,9 @@ pub(crate) async fn maintain_view(
         });
         step.extend(other_parts.cloned());
     }
-    let partials = load_partials(&view, &parts, &step, Purpose::Maintenance, environment).await;
+    let partials = load_partials(&view, &parts, &step, Purpose::Maintenance, environment)
+        .await
+        .unwrap_or_default();
     Ok(step.len() < missing.len() && list_parts(&partials).count() > list_parts(&stored).count())
 }
 
@@ -159,12 +165,12 @@ fn open_view(
 #[derive(Default)]
 struct Corrected {
     partials: Vec<MatchedPartial>,
-    /// Those whose correction has failed or would cost too much.
+    /// Those whose correction is impossible or would cost too much.
     failed: Vec<MatchedPartial>,
 }
 
 /// Returns partial aggregates of `parts` at the task's cut, with distinct members. It may build those
-/// of `candidates`.
+/// of `candidates`. Returns `None`, and discards nothing, if it can use none now.
 ///
 /// It also corrects those that the task does not need, so that a view has few different labels.
 async fn load_partials(
@@ -173,11 +179,11 @@ async fn load_partials(
     candidates: &[SnapshotPart],
     purpose: Purpose,
     environment: &Arc<TaskEnvironment>,
-) -> Vec<MatchedPartial> {
+) -> Option<Vec<MatchedPartial>> {
     if !view.has_partials() && view.skip_build(purpose) {
-        return Vec::new();
+        return None;
     }
-    let Ok(compiled) = view.load_program() else { return Vec::new() };
+    let compiled = view.load_program().ok()?;
     let cut = &environment.get_read_plan().cut;
     let audience = if purpose == Purpose::Query { Audience::Query } else { Audience::Cut };
     let reader = ChangeReader::new(&compiled, environment, audience);
@@ -186,7 +192,8 @@ async fn load_partials(
     let mut has_waited = false;
     let (Corrected { mut partials, failed }, lock) = loop {
         let build_count = view.get_build_count();
-        let corrected = correct_stored_partials(&mut corrector, parts).await;
+        let corrected = correct_stored_partials(&mut corrector, parts, purpose).await?;
+        let unavailable_build_count = view.get_unavailable_build_count();
         let needed_parts = candidates.iter().chain(list_parts(&corrected.failed));
         let missing_row_count = count_rows(&list_missing_parts(needed_parts, &corrected.partials));
         let lock = match missing_row_count {
@@ -197,6 +204,10 @@ async fn load_partials(
         if lock.is_none() && missing_row_count <= MAX_UNAWAITED_ROW_COUNT {
             break (corrected, lock);
         }
+        // The tasks that have waited for such a build would otherwise repeat its timeout in turn.
+        if view.get_unavailable_build_count() != unavailable_build_count {
+            break (corrected, None);
+        }
         // The tasks that have waited for one build correct its result at once, and not in turn.
         let is_built = view.get_build_count() != build_count;
         if is_built && !std::mem::replace(&mut has_waited, true) {
@@ -204,7 +215,7 @@ async fn load_partials(
         }
         corrector.is_locked = true;
         match is_built || !corrected.failed.is_empty() {
-            true => break (correct_stored_partials(&mut corrector, parts).await, lock),
+            true => break (correct_stored_partials(&mut corrector, parts, purpose).await?, lock),
             false => break (corrected, lock),
         }
     };
@@ -227,24 +238,34 @@ async fn load_partials(
         }
         let (view, environment) = (Arc::clone(view), Arc::clone(environment));
         let total_row_count = count_rows(parts);
-        let build = Build { view, parts: missing, total_row_count, purpose, environment };
+        let build = Build {
+            view,
+            parts: missing,
+            total_row_count,
+            purpose,
+            is_replacement: false,
+            environment,
+        };
         for built in run_build(build, lock).await {
             partials.retain(|other| !other.partial.members.overlaps_with(&built.partial.members));
             partials.push(built);
         }
     }
-    partials
+    start_replacements(view, &partials, purpose, environment).await;
+    Some(partials)
 }
 
 /// Corrects the stored partial aggregates of `parts` to the task's cut, and stores the results.
+/// Returns `None` after an error that says nothing about them, such as the timeout of an owner.
 async fn correct_stored_partials(
     corrector: &mut Corrector<'_>,
     parts: &[SnapshotPart],
-) -> Corrected {
+    purpose: Purpose,
+) -> Option<Corrected> {
     let (view, cut) = (corrector.view, &corrector.environment.get_read_plan().cut);
     let mut stored = view.find_partials(parts, cut);
     if stored.is_empty() {
-        return Corrected::default();
+        return Some(Corrected::default());
     }
     // A task with the lock has already made its attempts.
     let retry_count = MAX_RETRY_COUNT.min(count_rows(list_parts(&stored)) / ROWS_PER_RETRY);
@@ -261,7 +282,14 @@ async fn correct_stored_partials(
             Err(error) => error,
         };
         tracing::debug!(%error, "cannot correct partial aggregates");
-        if error.state != SqlState::DATA_UNAVAILABLE || retry_count == 0 {
+        let lacks_label = error.state == MISSING_LABEL_STATE;
+        if retry_count == 0 || !(lacks_label || error.state == SqlState::DATA_UNAVAILABLE) {
+            // A label with a void commit stays unusable. A query cannot wait, and builds instead of scanning.
+            if TRANSIENT_STATES.contains(&error.state)
+                || lacks_label && purpose == Purpose::Maintenance
+            {
+                return None;
+            }
             break vec![None; stored.len()];
         }
         retry_count -= 1;
@@ -276,7 +304,7 @@ async fn correct_stored_partials(
         })
         .partition_result();
     view.store_versions(partials.iter().map(|matched| &matched.partial));
-    Corrected { partials, failed }
+    Some(Corrected { partials, failed })
 }
 
 /// Returns the distinct `parts` that are no member of `partials`.

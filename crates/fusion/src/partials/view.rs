@@ -15,6 +15,7 @@ use rumordb_types::{Cut, PartitionId, SqlResult};
 use tokio::sync::OwnedMutexGuard;
 
 use super::aggregation::ViewProgram;
+use super::discards::{DiscardCounts, DiscardReason};
 use super::partial::{Label, MatchedPartial, Partial};
 use super::{PartialAggregates, PartialSummary};
 use crate::specification::ScanSpecification;
@@ -50,12 +51,17 @@ pub(super) struct View {
     pub partition: PartitionId,
     /// Held while a task builds, or corrects many rows, so that no other repeats its work. No answer depends on it.
     work_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Whether the task that holds the lock builds.
+    /// Held while partial aggregates that still serve queries are built again.
+    replacement_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether the task that holds `work_lock` builds.
     is_building: AtomicBool,
     /// The number of steps that tasks have made.
     step_count: AtomicUsize,
     /// The number of partial aggregates that have been built.
     build_count: AtomicUsize,
+    /// The number of builds that have failed because a dimension was unreachable.
+    unavailable_build_count: AtomicUsize,
+    discard_counts: Arc<DiscardCounts>,
     program: OnceLock<SqlResult<Arc<ViewProgram>>>,
     /// Limits and measures the interned values of `program`.
     interner_pool: Arc<dyn MemoryPool>,
@@ -115,6 +121,7 @@ impl View {
         specification: ScanSpecification,
         partition: PartitionId,
         interner_limit: usize,
+        discard_counts: Arc<DiscardCounts>,
     ) -> Self {
         let state = ViewState {
             partials: HashMap::new(),
@@ -140,6 +147,9 @@ impl View {
             is_building: AtomicBool::new(false),
             step_count: AtomicUsize::new(0),
             build_count: AtomicUsize::new(0),
+            unavailable_build_count: AtomicUsize::new(0),
+            discard_counts,
+            replacement_lock: Default::default(),
             program: OnceLock::new(),
             interner_pool: Arc::new(GreedyMemoryPool::new(interner_limit)),
             partial_byte_count: AtomicUsize::new(0),
@@ -180,6 +190,35 @@ impl View {
         self.build_count.load(Relaxed)
     }
 
+    pub fn get_unavailable_build_count(&self) -> usize {
+        self.unavailable_build_count.load(Relaxed)
+    }
+
+    /// Records that a build has failed because a dimension was unreachable. That does not delay the next one.
+    pub fn record_unavailable_build(&self) {
+        self.unavailable_build_count.fetch_add(1, Relaxed);
+    }
+
+    /// Counts all partial aggregates as discarded, because the view is.
+    pub fn record_discard(&self, reason: DiscardReason) {
+        self.state.lock().list_partials().for_each(|partial| self.count_discard(partial, reason));
+    }
+
+    fn count_discard(&self, partial: &Partial, reason: DiscardReason) {
+        self.discard_counts.add_discards(reason, partial.members.segments.len());
+    }
+
+    /// Removes the partial aggregates for which `is_discarded` holds.
+    fn discard_partials(
+        &self,
+        state: &mut ViewState,
+        reason: DiscardReason,
+        is_discarded: impl Fn(&Partial) -> bool,
+    ) {
+        let discarded = state.partials.extract_if(|_, versions| is_discarded(&versions[0].0));
+        discarded.for_each(|(_, versions)| self.count_discard(&versions[0].0, reason));
+    }
+
     /// Returns the file for the slopes of `row_count` rows, unless the disk lacks the space.
     pub fn open_slope_file(&self, storage: &Storage, row_count: usize) -> Option<Arc<CacheFile>> {
         let byte_count =
@@ -197,7 +236,7 @@ impl View {
     }
 
     /// Records searches for uncovered keys, which have cost as much as that of `cost` rows. Once they cost
-    /// too much for the `row_count` rows of the view, it removes the partial aggregates that need them.
+    /// too much for the `row_count` rows of the view, the partial aggregates that need them are due for replacement.
     pub fn record_search_cost(&self, cost: usize, row_count: usize, storage: &Storage) {
         let mut state = self.state.lock();
         let (earlier_cost, time) = state.search_cost;
@@ -210,10 +249,11 @@ impl View {
             && storage.has_space_for_cache((SLOPE_FILE_BYTES_PER_ROW * row_count) as u64)
         {
             (state.search_cost.0, state.excess_count) = (0.0, state.excess_count + 1);
-            state.partials.retain(|_, versions| {
-                versions[0].0.slopes.as_ref().is_some_and(|slopes| slopes.covers_all_keys())
-            });
-            self.update_size(&state);
+            for partial in state.list_partials() {
+                let is_complete =
+                    partial.slopes.as_ref().is_some_and(|slopes| slopes.covers_all_keys());
+                partial.members.needs_replacement.store(!is_complete, Relaxed);
+            }
         }
     }
 
@@ -243,6 +283,11 @@ impl View {
     /// Returns `None` if another task has the lock.
     pub fn try_acquire_lock(&self) -> Option<OwnedMutexGuard<()>> {
         Some(self.begin_turn(Arc::clone(&self.work_lock).try_lock_owned().ok()?))
+    }
+
+    /// Returns `None` if another task replaces partial aggregates.
+    pub fn try_acquire_replacement_lock(&self) -> Option<OwnedMutexGuard<()>> {
+        Arc::clone(&self.replacement_lock).try_lock_owned().ok()
     }
 
     fn begin_turn(&self, guard: OwnedMutexGuard<()>) -> OwnedMutexGuard<()> {
@@ -328,7 +373,9 @@ impl View {
     /// Adds a newly built `partial`, which replaces those with one of its members.
     pub fn insert_partial(&self, partial: Partial) {
         let mut state = self.state.lock();
-        state.partials.retain(|_, versions| !versions[0].0.members.overlaps_with(&partial.members));
+        self.discard_partials(&mut state, DiscardReason::Replaced, |other| {
+            other.members.overlaps_with(&partial.members)
+        });
         state.partials.insert(get_key(&partial), vec![(partial, Instant::now())]);
         self.build_count.fetch_add(1, Relaxed);
         self.update_size(&state);
@@ -355,10 +402,13 @@ impl View {
     pub fn remove_partial(&self, partial: &Partial, cut: &Cut) -> bool {
         let (mut state, key) = (self.state.lock(), get_key(partial));
         let mut versions = state.partials.remove(&key).unwrap_or_default();
+        let was_stored = !versions.is_empty();
         versions.retain(|(version, _)| version.is_newer_than(cut));
         let is_removed = versions.is_empty();
         if !is_removed {
             state.partials.insert(key, versions);
+        } else if was_stored {
+            self.count_discard(partial, DiscardReason::Uncorrectable);
         }
         is_removed
     }
@@ -367,15 +417,18 @@ impl View {
     /// `has_disk_space`, it also removes those that use the slope file.
     pub fn remove_obsolete_partials(&self, has_disk_space: bool) {
         let mut state = self.state.lock();
-        state.partials.retain(|_, versions| {
+        for versions in state.partials.values_mut() {
             let newest_time = versions.iter().map(|(partial, _)| partial.label.cut.timestamp).max();
             versions.retain(|(partial, store_time)| {
                 Some(partial.label.cut.timestamp) == newest_time
                     || store_time.elapsed() < OLD_VERSION_RETENTION_PERIOD
             });
-            let (partial, _) = &versions[0];
-            partial.members.segments.iter().all(|(_, segment)| segment.strong_count() > 0)
-                && (has_disk_space || !partial.uses_file())
+        }
+        self.discard_partials(&mut state, DiscardReason::SegmentRemoved, |partial| {
+            partial.members.segments.iter().any(|(_, segment)| segment.strong_count() == 0)
+        });
+        self.discard_partials(&mut state, DiscardReason::Evicted, |partial| {
+            !has_disk_space && partial.uses_file()
         });
         self.update_size(&state);
     }

@@ -51,8 +51,8 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 pub(crate) use reader::CacheReader;
 pub(crate) use row_reader::{
-    Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, RefreshCut,
-    RowReader,
+    Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, MISSING_LABEL_STATE,
+    RefreshCut, RowReader,
 };
 use rumordb_execution::Executor;
 use rumordb_types::{ReclaimableCache, SqlResult};
@@ -66,7 +66,7 @@ pub fn start_dimension_cache(executor: &Arc<Executor>) {
     executor.register_cache(Arc::<state::DimensionCache>::downgrade(&cache));
     relay::start_row_service(executor);
     bulk_changes::start_changed_key_service(executor);
-    executor.get_runtime().spawn(refresh::refresh_periodically(Arc::downgrade(executor)));
+    executor.spawn_background_task(executor.get_runtime(), refresh::refresh_periodically);
 }
 
 /// Makes the cached dimension columns of a node shrink to `size_limit` bytes, as memory pressure does.

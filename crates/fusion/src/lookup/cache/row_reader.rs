@@ -8,14 +8,20 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_execution::{QueryId, TaskEnvironment};
 use rumordb_storage::CutRange;
-use rumordb_types::{ColumnDefinition, Cut, Distribution, SqlError, SqlResult, TableSchema, Value};
+use rumordb_types::{
+    ColumnDefinition, Cut, Distribution, SqlError, SqlResult, SqlState, TableSchema, Value,
+};
 
 use super::evaluation::list_input_columns;
-use super::gather::{RowCaller, build_unavailable_error, read_partitions};
+use super::gather::{RowCaller, read_partitions};
 use super::protocol::{KeyedRow, RowRequest, RowResponse, TableRequest, TableRows, project_schema};
 use super::refresh::REFRESH_INTERVAL;
 use crate::specification::Dimension;
 use crate::wire::build_protocol_error;
+
+/// The error of [`RowReader::read_changes`] if an owner lacks a commit of the label. That lasts until
+/// the owner has caught up after a network partition, or forever if the commit is void.
+pub(crate) const MISSING_LABEL_STATE: SqlState = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
 
 /// The values of [`DimensionColumns::definitions`], or `None` for a key without a row.
 pub(crate) type DimensionRow = Option<Arc<[Value]>>;
@@ -81,7 +87,12 @@ impl DimensionColumns {
         get_rows: fn(&TableRows) -> &[KeyedRow],
     ) -> SqlResult<DimensionRows> {
         let table = response.find_table(self.schema.id);
-        let table = table.ok_or_else(|| build_unavailable_error("too many have changed"))?;
+        let table = table.ok_or_else(|| {
+            SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "too many rows of a dimension have changed",
+            )
+        })?;
         let find_index =
             |column: &ColumnDefinition| table.column_ids.iter().position(|&id| id == column.id);
         let indices = self.definitions.iter().map(find_index).collect::<Option<Vec<_>>>();
@@ -128,7 +139,9 @@ impl RowReader {
             };
             match response.range.contains_range(label) {
                 true => Ok(Some(response)),
-                false => Err(build_unavailable_error("an owner lacks a commit of the label")),
+                false => {
+                    Err(SqlError::new(MISSING_LABEL_STATE, "an owner lacks a commit of the label"))
+                }
             }
         };
         let (split, replicated) = try_join(gather_changes(false), gather_changes(true)).await?;
