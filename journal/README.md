@@ -61,6 +61,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Store nodes, their receipts and the change stream](design/stores.md)
 - [1,400 stores at six gateways](design/store-fleet.md)
 - [Updates and deletions at a store](design/store-edits.md)
+- [What a publication is bound to](design/bound-publications.md)
 
 ### Catalog
 
@@ -71,6 +72,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Roles and privileges without coordination](design/access-control.md)
 - [pg_catalog as ordinary tables](design/catalog-tables.md)
 - [ADD PRIMARY KEY copies the table](design/add-primary-key.md)
+- [Fences around the commit of a table copy](design/copy-fences.md)
 - [Generated keys without a sequence](design/generated-keys.md)
 
 ### SQL
@@ -164,5 +166,6 @@ Add a new entry to the list on this page, or to that of its subject.
 | [`consistency`](bugs/consistency/README.md) | session tokens, clients without one, staleness notices and clocks |
 | [`storage`](bugs/storage/README.md) | retention, erasure, and full, hung or damaged disks |
 | [`cluster`](bugs/cluster/README.md) | membership, network partitions, lost disks and upgrades |
+| [`stores`](bugs/stores/README.md) | tills, the outbox, gateways, publications and local copies |
 | [`tools`](bugs/tools/README.md) | `rumordb load`, backups, drivers and connection pools |
 | [`limits`](bugs/limits/README.md) | memory, timeouts, and the sizes of statements and of the catalog |

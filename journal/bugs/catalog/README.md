@@ -61,3 +61,16 @@ These entries cover DDL beside other sessions, renames, reloads and privileges.
 - [A removal misjudged the writes from before a rename](visibility-time-of-a-rename.md)
 - [Inserts failed beside a dropped column, or spanned a table swap](writes-beside-unrelated-ddl.md)
 - [Writes during an open TRUNCATE or DROP vanished without a conflict](writes-during-open-truncate.md)
+- [The audit log held a password that was given as a name](audit-log-held-a-password.md)
+- [The audit log omitted denials and large deletions of conflicts, and recorded a refused `VACUUM`](audit-log-omitted-events.md)
+- [A table copy undid concurrent DDL, and turned concurrent writes into conflicts](change-of-a-copied-table.md)
+- [A column that was added after the cut failed a query](column-after-the-cut-fails-a-query.md)
+- [A column name was parsed as SQL, and read the tables below a view](column-name-was-parsed-as-sql.md)
+- [A table copy discarded the conflicts of its transaction's earlier writes](copy-discards-own-conflicts.md)
+- [`CREATE TABLE` and a copying `ALTER TABLE` destroyed an equal table](copy-of-a-new-table.md)
+- [A cursor outlived a change of the owner, and a portal its role](cursor-outlived-its-privilege.md)
+- [Behind a pool, an earlier `DROP TABLE` made an append replace the table](drop-of-another-client-of-a-pool.md)
+- [A function below a view read a built-in table or the recycle bin](function-below-a-view-read-other-tables.md)
+- [A staged first load removed the rows of an equal table](staged-first-load-replaces-rows.md)
+- [The `DROP` of a rotated table did not list its staged late rows](staged-rows-are-never-late.md)
+- [After a rename, the rows of `VACUUM FULL` counted as late writes](vacuum-full-counts-as-late.md)

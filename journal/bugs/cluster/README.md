@@ -60,3 +60,14 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [One old label made a region's blocks stale](old-label-at-a-relay.md)
 - [Restarts during a long region cut cost quadratic time](restarts-during-a-long-cut.md)
 - [Waits for visibility occupied the nodes that they waited for](visibility-requests-on-300-machines.md)
+- [A node that was catching up used an old catalog](catalog-behind-a-backlog.md)
+- [A replica listed conflicts without the seals of the cut](conflicts-without-the-seals-of-the-cut.md)
+- [`remove-node --dead` gave up the last complete replica](dead-removal-of-the-last-replica.md)
+- [A commit that missed its remote mirror never got a remote copy](missing-remote-copies-were-never-made.md)
+- [`mirror = "near"` released commits that only one region had](near-mirror-releases-regional-commits.md)
+- [`system.tables` counted the rows of a recovering replica](partial-row-count-of-a-recovering-replica.md)
+- [A region's loss destroyed writes while its second node was joining](region-loss-beside-a-joining-node.md)
+- [Nodes that swapped their addresses did not rejoin](swapped-addresses.md)
+- [The token after a commit kept only one of its void commits](token-kept-one-void-commit.md)
+- [A node that was added and not started counted as a failed one](unstarted-node-counted-as-down.md)
+- [Four ways to lose a value that a void commit had hidden](values-hidden-by-void-commits.md)

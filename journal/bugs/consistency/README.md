@@ -37,3 +37,12 @@ These entries cover session tokens, clients without one, staleness notices and c
 - [A write by key skipped a row that its node had just shown](write-by-key-after-frontier-fallback.md)
 - [A write became visible before one at a silent node](write-order-beside-a-silent-writer.md)
 - [Other sessions inherited a deferred commit](inherited-deferred-commit.md)
+- [pg_dump listed the tables of one moment and read the rows of another](catalog-query-left-the-cut-open.md)
+- [A COPY became visible before a write that was acknowledged before its rows were sent](commit-reused-an-old-lookup.md)
+- [With 17 deferred clients, one saw another's later write without its earlier one](deferred-clients-shared-an-origin.md)
+- [A pool missed its own writes at a node after one late reply of that node](idle-writer-made-dormant-by-mirrors.md)
+- [One run of the history checker missed a write behind a partial network partition](missed-write-behind-a-partial-partition.md)
+- [A write by key in a transaction missed a row that its node had shown](regressed-rows-in-a-transaction.md)
+- [A client without a token is unavailable while its node and a possible mirror are silent (open)](silent-writer-and-possible-mirror.md)
+- [A token stayed on a pooled connection and failed the next clients](token-outlived-its-client.md)
+- [After a write by key, a transaction's queries omitted the session's void write](void-commit-unreported-after-a-write-by-key.md)

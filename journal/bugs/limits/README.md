@@ -22,3 +22,9 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [A cancelled window keeps its query thread](uncancelled-moving-frame.md)
 - [Some functions allocated large values unchecked](unchecked-value-memory.md)
 - [Window functions took a node past its memory limit](window-result-memory.md)
+- [One row of an Arrow stream aborted the node](arrow-types-overflowed-the-stack.md)
+- [An Arrow stream of 7 MB took a node past twice its memory limit](arrow-views-expanded-at-once.md)
+- [Idle connections and large messages took a node past its memory limit](connections-had-no-budget.md)
+- [After two oversized `CopyData` messages, a connection never answered](oversized-copy-data-hung-the-connection.md)
+- [A long pattern or name took a node past twice its memory limit](patterns-and-names-had-no-reservation.md)
+- [The backup of a wide table took a node to twice its memory limit](wide-backup-exceeded-the-memory-limit.md)

@@ -73,3 +73,8 @@ These entries cover wrong or refused query results.
 - [Some timestamps were read in the wrong time zone](timestamp-input-zone.md)
 - [A repeated parameter got the type of the wrong use](type-of-a-repeated-parameter.md)
 - [A wide NUMERIC of a dimension matched by its low 64 bits](wide-numeric-key-of-a-dimension.md)
+- [A call of a defined function silently ran a built-in one](builtin-hid-a-defined-function.md)
+- [`to_date` and `to_timestamp` parsed some fields and discarded them](date-template-discarded-fields.md)
+- [`max_by` broke ties between documents by their text](max-by-compared-documents-as-text.md)
+- [`QUALIFY` evaluated a volatile select item a second time](qualify-copied-a-volatile-item.md)
+- [A query got the partial aggregates of one with a `TIMESTAMP` in place of its `TIMESTAMPTZ`](timestamp-literals-compared-without-their-type.md)

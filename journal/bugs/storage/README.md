@@ -51,3 +51,13 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [`VACUUM` omits deletions without a warning](vacuum-omits-deletions.md)
 - [A `VACUUM` returns a row of a reused key after an expiry](vacuum-returns-a-row-of-a-reused-key.md)
 - [The timeouts of a `VACUUM` add up to over 30 s](vacuum-timeouts-add-up.md)
+- [`blocks_purge` omitted the node that had blocked a `VACUUM`](blocked-vacuum-named-no-node.md)
+- [The bound of a former retention column hid later inserts](concurrent-bound-of-another-column.md)
+- [Expired rows returned with a table copy](copy-lacks-the-retention-bound.md)
+- [Damage at the end of all commit logs made replicated commits void](damaged-ends-of-all-commit-logs.md)
+- [Three replicas with damaged manifests were not combined](damaged-manifests-of-all-replicas.md)
+- [One damaged record discarded the rest of a storage log](damaged-records-of-storage-logs.md)
+- [The jumping clock of one node purged the recycle bin](one-clock-purges-the-recycle-bin.md)
+- [A scan of a replicated table did not move to another node](replicated-table-at-a-failing-disk.md)
+- [Truncations of a small table purged a large one from the recycle bin](small-tables-evict-a-large-one.md)
+- [One flipped bit in a spill file changed a sum, or ended the node](spill-files-had-no-checksums.md)

@@ -51,3 +51,6 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [A restore turned the view of a dropped role into an invoker's view](restored-view-of-a-dropped-owner.md)
 - [A load that stopped reported rows that were not visible yet](stopped-load-hides-its-rows.md)
 - [The tools discarded the server's notices](tools-discard-notices.md)
+- [A driver's cached `FETCH` skipped the first rows of a redeclared cursor](cached-fetch-skipped-rows.md)
+- [Behind a load balancer, most cancel requests were ignored](cancel-request-at-another-node.md)
+- [A restore does not load `system.conflicts`](restore-omits-conflicts.md)

@@ -62,3 +62,21 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [An `UPDATE` of a row at a single cut-off node left no trace](write-by-key-misses-a-cut-off-row.md)
 - [A write by key skipped rows that a query showed](write-by-key-reads-stable-frontier.md)
 - [Any error let a write proceed without its read](write-without-read-after-any-error.md)
+- [Two MERGE statements that inserted equal rows counted once](equal-inserts-after-a-read.md)
+- [An increment that met a concurrent NULL neither counted nor was listed](increment-discarded-by-null.md)
+- [A large change of keys merged equal rows](large-key-change-merges-rows.md)
+- [A large `UPDATE` of a constant panicked](large-update-of-a-constant.md)
+- [A large write failed with `54000` on a connected cluster](large-write-beside-lagging-replicas.md)
+- [A lost update across a table copy was not listed](lost-update-across-a-copy.md)
+- [Limits of read tracking hid lost updates](read-tracking-forgot-queries.md)
+- [A scan failed after its transaction had updated one column of many wide rows](scan-after-a-narrow-update.md)
+- [A value was overwritten unlisted because its commit had no effect in the cut of its reader](seen-commit-without-an-effect.md)
+- [A write by scan that misses its client's row at a cut-off node is not listed (open)](skipped-write-without-a-key.md)
+- [A removal had "seen" staged rows that it could not read](staged-rows-count-as-seen.md)
+- [A returned dead node adopted staged rows that were gone](staged-rows-of-a-dead-node.md)
+- [Setting a token hid a lost update](token-ended-read-tracking.md)
+- [Two statements that each fit failed at `COMMIT`](two-statements-exceed-a-commit.md)
+- [An unread write overwrote another session's value without a conflict](unread-write-had-seen-its-origin.md)
+- [An upsert listed neither its NULLs nor, at a cut-off node, any but the first unread row](upsert-discarded-nulls.md)
+- [The condition of a `WHEN` clause ran on rows to which the clause does not apply](when-condition-ran-on-other-rows.md)
+- [A write evaluated its `WITH` query for each reference, and `MERGE` its subqueries for each clause](with-query-ran-for-each-reference.md)
