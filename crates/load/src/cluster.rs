@@ -177,13 +177,6 @@ impl Cluster {
             || (check_count("> 0", "down").await?
                 && self.try_wait_until_visible(&tokens, INITIAL_TOKEN_TIMEOUT).await?.is_none()))
     }
-
-    /// Returns whether the user's connection string sets `search_path`.
-    pub fn has_search_path(&self) -> bool {
-        self.entry_config
-            .get_options()
-            .is_some_and(|text| text.to_lowercase().contains("search_path"))
-    }
 }
 
 /// Starts a transaction with the join of the session tokens `tokens`. A token makes the transaction a
@@ -282,26 +275,23 @@ fn derive_config(template: &Config, host: &str, port: u16) -> Config {
 }
 
 /// Finds the table called `name` as written, or else as SQL reads that name. A name without a
-/// schema means the table in `public`, or the one that the connection string's `search_path` finds.
-pub async fn fetch_table(cluster: &Cluster, client: &Client, name: &str) -> SqlResult<Table> {
+/// schema means the table that the connection's `search_path` finds.
+pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
     let query = "SELECT table_name, column_name, data_type, is_nullable, has_default, is_primary_key, \
                  schema_name FROM system.columns ORDER BY ordinal";
     let rows: Vec<[String; 7]> = query_rows(client, query).await?;
     let sql_name = parse_full_name(name).unwrap_or_default();
     let mut full_names = Vec::new();
-    if cluster.has_search_path() {
-        let query = "SELECT nspname, relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace \
+    let query = "SELECT nspname, relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace \
                      ON pg_namespace.oid = relnamespace WHERE pg_table_is_visible(pg_class.oid)";
-        let visible_tables: Vec<[String; 2]> = query_rows(client, query).await?;
-        for parts in [Some(vec![name.to_owned()]), parse_name_parts(name)].into_iter().flatten() {
-            let table = visible_tables.iter().find(|table| table[1..] == parts).cloned();
-            full_names
-                .extend(table.map(|[schema, name]| RelationName { schema, name }.to_string()));
-        }
+    let visible_tables: Vec<[String; 2]> = query_rows(client, query).await?;
+    for parts in [Some(vec![name.to_owned()]), parse_name_parts(name)].into_iter().flatten() {
+        let table = visible_tables.iter().find(|table| table[1..] == parts).cloned();
+        full_names.extend(table.map(|[schema, name]| RelationName { schema, name }.to_string()));
     }
     let has_schema =
         name.contains('.') && parse_name_parts(name).is_none_or(|parts| parts.len() > 1);
-    if has_schema || !cluster.has_search_path() {
+    if has_schema {
         full_names.extend([name.to_owned(), sql_name]);
     }
     let Some([table_name, .., schema_name]) =

@@ -1,8 +1,9 @@
-//! Finds a key that files with the same columns hold twice with different values.
+//! Finds a key that has two values for one column, in a load of files with only some columns.
 //!
-//! The rows of such files update existing ones. So a later chunk would read the row of an earlier one, and
+//! The rows of those files update existing ones. So a later chunk would read the row of an earlier one, and
 //! overwrite it without a conflict. The check sorts 16 bytes of hashes for each row, one bucket at a time.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Read, Seek, Write};
 use std::sync::{Arc, Mutex};
 
@@ -21,18 +22,44 @@ use crate::{get_core_count, run_blocking};
 const BUCKET_COUNT: usize = 128;
 /// A larger bucket moves to a temporary file.
 const MAX_BUCKET_BYTE_COUNT: usize = 2 << 20;
-/// The low bits of a digest are a hash of the row's values. The others identify its key and its columns.
+/// The low bits of a digest are a hash of the row's values. The others identify its key.
 const VALUE_BIT_COUNT: u32 = 32;
 
 /// Fails with SQLSTATE 21000 if `sources` have such a key of `table`.
 pub async fn check_duplicate_keys(table: &Table, sources: &[Arc<Source>]) -> SqlResult<()> {
-    let key_columns = table.columns.iter().filter(|column| column.is_primary_key);
-    let key_names: Arc<[String]> = key_columns.map(|column| column.name.clone()).collect();
+    let (key_columns, other_columns): (Vec<_>, Vec<_>) =
+        table.columns.iter().partition(|column| column.is_primary_key);
+    let key_names: Arc<[String]> = key_columns.iter().map(|column| column.name.clone()).collect();
+    // The columns that the same files supply are compared in one pass.
+    let mut names_by_sources = BTreeMap::<_, Vec<_>>::new();
+    for column in other_columns {
+        let has_column = |source: &Arc<Source>| {
+            let schema = source.get_schema();
+            table.is_key_supplied(schema) && schema.index_of(&column.name).is_ok()
+        };
+        let indices = sources.iter().positions(has_column).collect_vec();
+        names_by_sources.entry(indices).or_default().push(column.name.clone());
+    }
+    for (indices, names) in names_by_sources {
+        let sources = indices.into_iter().map(|index| sources[index].clone()).collect_vec();
+        if sources.iter().any(|source| table.is_partial_row(source.get_schema())) {
+            compare_columns(&sources, key_names.clone(), names.into()).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if `sources` have a key with different values in the columns `value_names`.
+async fn compare_columns(
+    sources: &[Arc<Source>],
+    key_names: Arc<[String]>,
+    value_names: Arc<[String]>,
+) -> SqlResult<()> {
     let create_bucket = |_| BufWriter::new(SpooledTempFile::new(MAX_BUCKET_BYTE_COUNT));
     let buckets = Arc::new(Mutex::new((0..BUCKET_COUNT).map(create_bucket).collect_vec()));
-    let (names, output) = (key_names.clone(), buckets.clone());
+    let (names, output) = ([key_names.clone(), value_names.clone()], buckets.clone());
     visit_batches(sources, move |batch| {
-        let digests = compute_digests(&batch, &names)?;
+        let digests = compute_digests(&batch, &names[0], &names[1])?;
         let mut buckets = output.lock().expect("no holder panics");
         for digest in digests {
             let index = (digest >> VALUE_BIT_COUNT) as usize % BUCKET_COUNT;
@@ -44,7 +71,7 @@ pub async fn check_duplicate_keys(table: &Table, sources: &[Arc<Source>]) -> Sql
     let buckets = std::mem::take(&mut *buckets.lock().expect("no holder panics"));
     let Some(key_hash) = run_blocking(|| find_duplicate_key(buckets)).await? else { return Ok(()) };
     visit_batches(sources, move |batch| {
-        let digests = compute_digests(&batch, &key_names)?;
+        let digests = compute_digests(&batch, &key_names, &value_names)?;
         let Some(row) = digests.iter().position(|digest| digest >> VALUE_BIT_COUNT == key_hash)
         else {
             return Ok(());
@@ -70,22 +97,23 @@ async fn visit_batches(
     tasks.buffered(get_core_count()).try_collect().await
 }
 
-/// Returns a digest of each row of `batch`, which does not depend on the order of the columns.
-fn compute_digests(batch: &RecordBatch, key_names: &[String]) -> SqlResult<Vec<u128>> {
-    let names = batch.schema_ref().fields().iter().map(|field| field.name().clone());
-    let names = names.sorted().collect_vec();
+/// Returns a digest of the columns `key_names` and `value_names` in each row of `batch`.
+fn compute_digests(
+    batch: &RecordBatch,
+    key_names: &[String],
+    value_names: &[String],
+) -> SqlResult<Vec<u128>> {
     let hash_rows = |columns: &[String]| -> SqlResult<Vec<u128>> {
         let arrays = columns.iter().map(|name| batch[name.as_str()].clone()).collect_vec();
         let fields = arrays.iter().map(|array| SortField::new(array.data_type().clone()));
         let rows = RowConverter::new(fields.collect())?.convert_columns(&arrays)?;
-        let seed = blake3::hash(names.join("\0").as_bytes());
         let hash_row = |row: arrow::row::Row| {
-            let hash = blake3::keyed_hash(seed.as_bytes(), row.data());
+            let hash = blake3::hash(row.data());
             u128::from_le_bytes(hash.as_bytes().as_chunks().0[0])
         };
         Ok(rows.iter().map(hash_row).collect())
     };
-    let hashes = hash_rows(key_names)?.into_iter().zip(hash_rows(&names)?);
+    let hashes = hash_rows(key_names)?.into_iter().zip(hash_rows(value_names)?);
     Ok(hashes
         .map(|(key, row)| key << VALUE_BIT_COUNT | row >> (u128::BITS - VALUE_BIT_COUNT))
         .collect())

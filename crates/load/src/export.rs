@@ -61,9 +61,9 @@ pub struct ExportSummary {
 pub async fn export_rows(options: ExportOptions) -> Result<ExportSummary> {
     let directory = Location::parse(&options.destination).map_err(LoadError)?;
     directory.check_is_empty().await?;
-    let (cluster, client) = Cluster::connect(&options.dsn).await.map_err(LoadError)?;
+    let (_cluster, client) = Cluster::connect(&options.dsn).await.map_err(LoadError)?;
     let source = match (&options.table, &options.query) {
-        (Some(name), _) => match fetch_table(&cluster, &client, name).await {
+        (Some(name), _) => match fetch_table(&client, name).await {
             // `system.columns` lists only stored tables.
             Err(error) if error.state == SqlState::UNDEFINED_TABLE => {
                 let parts = parse_name_parts(name).unwrap_or_else(|| vec![name.clone()]);

@@ -14,7 +14,7 @@ use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 use crate::convert::ColumnBuilder;
 use crate::csv::{BlockReader, TextBlock};
 use crate::location::InputFile;
-use crate::table::{FieldMapping, Table};
+use crate::table::{FieldMapping, Table, check_field_names};
 use crate::{FormatOptions, add_location};
 
 /// The keys and the JSON texts of one line.
@@ -67,6 +67,7 @@ impl JsonLinesFile {
             })?;
         }
         let keys = key_counts.keys().cloned().collect_vec();
+        check_field_names(&keys, &options.ignored_columns)?;
         let mapping = table.map_fields(&keys, &options.ignored_columns)?;
         let mut fields = mapping.fields.iter();
         if let Some((index, column)) = fields
@@ -105,6 +106,12 @@ impl JsonLinesFile {
                         && matches!(column.column_type, ColumnType::Array(_)) =>
                     {
                         format_array(json).map(|text| Some(text.into()))
+                    }
+                    json if json.starts_with(['[', '{'])
+                        && column.column_type == ColumnType::Bytea =>
+                    {
+                        let message = "an array or an object is not a value of type bytea";
+                        Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
                     }
                     json => unquote_json(json),
                 };

@@ -25,6 +25,7 @@ mod upload;
 #[cfg(test)]
 mod tests;
 
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -42,8 +43,10 @@ pub use crate::options::{
     DateOrder, DecimalSeparator, EmptyRows, EmptyValue, Escape, FormatOptions, LoadOptions,
     TextDialect,
 };
-use crate::source::{Source, open_sources, stream_pieces};
+use crate::source::{Source, open_sources, open_versions, stream_pieces};
+use crate::table::Table;
 pub use crate::tls::create_tls_connector;
+use crate::upload::upload_pieces;
 
 /// The reason why a load failed. It prints with its SQLSTATE and its hint.
 #[derive(Debug)]
@@ -67,11 +70,16 @@ pub async fn load_files(options: LoadOptions) -> anyhow::Result<u64> {
 async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     let files = list_files(&options).await?;
     let (cluster, client) = Cluster::connect(&options.dsn).await?;
-    let table = fetch_table(&cluster, &client, &options.table).await?;
+    let table = fetch_table(&client, &options.table).await?;
     options.format.time_zone =
         Some(TimeZone::parse_name(&query_value(&client, "SHOW TimeZone").await?)?);
-    let mut sources =
-        open_sources(files, &table, &options.format, cluster.compute_max_chunk_weight()).await?;
+    let mut sources = open_sources(
+        open_versions(files),
+        &table,
+        &options.format,
+        cluster.compute_max_chunk_weight(),
+    )
+    .await?;
     for source in &mut sources {
         // A table that looks empty may have rows that this node has not seen.
         if table.is_partial_row(source.get_schema()) {
@@ -81,33 +89,61 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
         }
     }
     let sources = sources.into_iter().map(Arc::new).collect_vec();
-    let total_weight = validate_sources(&sources).await?;
-    let is_partial = |source: &&Arc<Source>| table.is_partial_row(source.get_schema());
-    check_duplicate_keys(&table, &sources.iter().filter(is_partial).cloned().collect_vec()).await?;
+    let (total_weight, total_byte_count) =
+        (validate_sources(&sources).await?, count_bytes(&sources));
+    check_duplicate_keys(&table, &sources).await?;
     let connection_count = options.connections.map_or_else(get_core_count, usize::from);
-    let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
-    let token = query_value(&client, "SHOW rumordb.session_token").await?;
+    let mut token = query_value(&client, "SHOW rumordb.session_token").await?;
     drop(client);
-    upload::upload_pieces(
-        &cluster,
-        &token,
-        &table,
-        pieces,
-        byte_count,
-        total_weight,
-        connection_count,
-    )
-    .await
-    .map(|(row_count, _)| row_count)
+    let mut total_row_count = 0;
+    for sources in group_sources(&table, sources) {
+        let (pieces, byte_count) = (stream_pieces(&sources).boxed(), count_bytes(&sources));
+        let weight = (total_weight as f64 * (byte_count as f64 / total_byte_count as f64)) as u64;
+        let upload =
+            upload_pieces(&cluster, &token, &table, pieces, byte_count, weight, connection_count);
+        let row_count;
+        (row_count, token) = upload.await.map_err(|error| match total_row_count {
+            0 => error,
+            count => add_location(
+                error,
+                format!("after it had committed {count} rows of files with other columns"),
+            ),
+        })?;
+        total_row_count += row_count;
+    }
+    Ok(total_row_count)
+}
+
+/// Divides `sources` into groups that are loaded one after another, those with more columns first.
+///
+/// Files with different columns can update one row. Such an update also writes back the columns that
+/// share a `CHECK` with its own, so it must have read the other update.
+fn group_sources(table: &Table, sources: Vec<Arc<Source>>) -> Vec<Vec<Arc<Source>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    let mut first_indices = HashMap::new();
+    for (index, source) in sources.into_iter().enumerate() {
+        let schema = source.get_schema();
+        let is_omitted =
+            |name: &String| table.is_partial_row(schema) && schema.index_of(name).is_err();
+        let omitted_names = table.list_column_names().into_iter().filter(is_omitted).collect_vec();
+        let order = (omitted_names.len(), *first_indices.entry(omitted_names).or_insert(index));
+        groups.entry(order).or_default().push(source);
+    }
+    groups.into_values().collect()
 }
 
 /// Returns the files that `options` names, and those of its directories.
 async fn list_files(options: &LoadOptions) -> SqlResult<Vec<Location>> {
-    let list_argument = async |argument: std::path::PathBuf| {
-        let location = Location::parse(&argument)?;
-        location.list_data_files().await.map_err(|error| add_location(error, &location))
-    };
-    stream::iter(options.files.clone()).then(list_argument).try_concat().await
+    let (mut files, mut ancestors) = (Vec::new(), BTreeMap::new());
+    for argument in &options.files {
+        let location = Location::parse(argument)?;
+        let result = location.list_data_files().await;
+        files.extend(result.map_err(|error| add_location(error, &location))?);
+        ancestors
+            .extend(location.list_ancestors().into_iter().map(|path| (path.to_string(), path)));
+    }
+    let checks = stream::iter(ancestors.values()).map(Location::check_markers);
+    checks.buffered(get_core_count()).try_collect::<()>().await.map(|()| files)
 }
 
 /// Checks all values, and returns the total weight of the pieces or the first error in file order.

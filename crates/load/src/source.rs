@@ -62,15 +62,15 @@ enum Rows {
 }
 
 impl Source {
-    /// Opens the file at `location`. Its contents determine its format, and its name does not.
+    /// Opens the file `input`. Its contents determine its format, and its name does not.
     pub fn open(
-        location: &Location,
+        input: InputFile,
         table: &Table,
         options: &FormatOptions,
         max_chunk_weight: u64,
     ) -> SqlResult<Self> {
+        let location = &input.location.clone();
         let open_file = || {
-            let input = InputFile::open(location)?;
             let (file, mut start) = (input.open_reader()?, Vec::new());
             file.start_at(0).take(PARQUET_MAGIC_NUMBER.len() as u64).read_to_end(&mut start)?;
             let directories =
@@ -245,18 +245,28 @@ fn has_suffix(file: &FileReader, file_length: u64, suffix: &[u8]) -> bool {
     file.start_at(position).read_to_end(&mut end).is_ok() && end == suffix
 }
 
+/// Returns the current version of each of `files`, in their order.
+pub fn open_versions(files: Vec<Location>) -> impl Stream<Item = SqlResult<InputFile>> {
+    let open_version = |location| {
+        run_blocking(move || {
+            InputFile::open(&location).map_err(|error| add_location(error, &location))
+        })
+    };
+    stream::iter(files).map(open_version).buffered(OPEN_CONCURRENCY)
+}
+
 /// Calls [`Source::open`] for each of `files`, and returns the first error in their order.
 pub async fn open_sources(
-    files: Vec<Location>,
+    files: impl Stream<Item = SqlResult<InputFile>>,
     table: &Table,
     options: &FormatOptions,
     max_chunk_weight: u64,
 ) -> SqlResult<Vec<Source>> {
-    let open_source = |location| {
+    let open_source = |input| {
         let (table, options) = (table.clone(), options.clone());
-        run_blocking(move || Source::open(&location, &table, &options, max_chunk_weight))
+        run_blocking(move || Source::open(input, &table, &options, max_chunk_weight))
     };
-    stream::iter(files).map(open_source).buffered(OPEN_CONCURRENCY).try_collect().await
+    files.map_ok(open_source).try_buffered(OPEN_CONCURRENCY).try_collect().await
 }
 
 /// Returns the pieces of `sources` in order. The stream ends after its first error.

@@ -132,6 +132,15 @@ impl Table {
     }
 }
 
+/// Fails if one of the field `names` is empty, unless `ignored_names` has that name.
+pub fn check_field_names(names: &[String], ignored_names: &[String]) -> SqlResult<()> {
+    if names.contains(&String::new()) && !ignored_names.contains(&String::new()) {
+        return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, "a field of the file has no name")
+            .with_hint("To leave it out, pass --ignore-column ''."));
+    }
+    Ok(())
+}
+
 /// Returns the schema of the converted rows that have `columns`.
 pub fn build_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
     let build_field =

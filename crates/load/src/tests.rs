@@ -432,7 +432,7 @@ async fn read_rows(columns: &str, contents: &[u8], arguments: &str) -> SqlResult
     std::fs::write(&path, contents).unwrap();
     let max_chunk_weight = 256;
     let sources = [Arc::new(Source::open(
-        &crate::location::Location::Local(path),
+        crate::location::InputFile::open(&crate::location::Location::Local(path))?,
         &table,
         &options,
         max_chunk_weight,

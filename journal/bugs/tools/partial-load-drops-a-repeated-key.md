@@ -11,6 +11,6 @@ Within a chunk that is an error, and with all columns a `duplicate_key`.
 
 **Cost.** Files with some columns are read three times. The check takes 16 bytes for each row: in memory up to 256 MiB, and then in temporary files.
 
-**Limit.** Files with different sets of columns are not compared with each other.
+**Limit.** Files with different sets of columns were not compared with each other until [a later fix](load-of-files-with-different-columns.md).
 
 **Tests.** `test_load_lists_or_refuses_a_key_that_two_chunks_hold`.

@@ -121,7 +121,6 @@ def check_restore_from_bucket(cluster, directory, replaces_objects):
         ) == [(1, 1000)]
 
 
-@pytest.mark.xfail(strict=True, reason="a file is read again after its check")
 def test_restore_stops_if_an_object_is_replaced(start_cluster, tmp_path):
     check_restore_from_bucket(start_cluster(1), tmp_path, replaces_objects=True)
 
@@ -163,7 +162,6 @@ def check_load_of_damaged_page(cluster, directory, has_checksums):
     assert fetch_value(cluster.connect(), "SELECT count(*) FROM sales") == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the check does not decode the pages")
 def test_undecodable_parquet_page_leaves_the_table_unchanged(start_cluster, tmp_path):
     """PyArrow, DuckDB and Polars write no page checksums by default."""
     check_load_of_damaged_page(start_cluster(1), tmp_path, has_checksums=False)
@@ -205,7 +203,6 @@ def check_load_of_delta_table(cluster, directory, pattern):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="only the given directory is searched for a Delta log")
 def test_partition_directory_of_a_delta_table_is_refused(start_cluster, tmp_path):
     check_load_of_delta_table(start_cluster(1), tmp_path, "lake/region=north")
 
@@ -241,7 +238,6 @@ def check_export_after_power_loss(cluster, directory, syncs_directory):
 
 
 @needs_loop_device
-@pytest.mark.xfail(strict=True, reason="the removal of the marker is not synced")
 def test_finished_export_is_complete_after_a_power_loss(start_cluster, tmp_path):
     check_export_after_power_loss(start_cluster(1), tmp_path, syncs_directory=False)
 
@@ -272,7 +268,6 @@ def check_load_of_binary_text(cluster, directory, arrow_type):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="fixed-length bytes are formatted as text")
 def test_fixed_length_bytes_are_not_loaded_as_hex_digits(start_cluster, tmp_path):
     check_load_of_binary_text(start_cluster(1), tmp_path, pa.binary(2))
 

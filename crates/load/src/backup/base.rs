@@ -18,10 +18,13 @@ impl BaseBackup {
     pub async fn open(argument: &Path, directory: &Location) -> Result<Self> {
         let base = Location::parse(argument).map_err(LoadError)?;
         let manifest = Manifest::read_file(&base).await?;
-        let base_path = directory.find_sibling_path(&base).with_context(|| {
+        let paths = directory.find_sibling_path(&base).zip(base.find_sibling_path(directory));
+        let (base_path, own_path) = paths.with_context(|| {
             format!("--base {base} and {directory} must be in the same parent directory")
         })?;
-        let files = manifest.files.into_iter().filter(|file| file.table.is_some());
+        // The new backup can have the name of a deleted one, to which the base still refers.
+        let files = (manifest.files.into_iter())
+            .filter(|file| file.table.is_some() && !file.path.starts_with(&own_path));
         let build_entry = |file: BackupFile| {
             let path = if file.is_reused() { file.path } else { base_path.join(file.path) };
             (file.blake3.clone(), BackupFile { path, ..file })

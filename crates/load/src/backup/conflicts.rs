@@ -8,22 +8,22 @@ use rumordb_catalog::CatalogDump;
 use tokio::sync::mpsc;
 
 use super::catalog_calls::format_restore_calls;
-use crate::LoadError;
-use crate::location::{InputFile, Location};
+use crate::location::InputFile;
 
 /// The size of the conflicts in one transaction, unless a single one is larger.
 const TRANSACTION_BYTES: usize = 512 << 10;
 const ROWS_PER_BATCH: usize = 64;
 
-/// Sends the statements of each transaction that restores some conflicts of the file `path`. It blocks.
+/// Sends the statements of each transaction that restores some conflicts of `file`. It blocks.
 pub(super) fn read_conflict_calls(
-    path: &Location,
+    file: &InputFile,
     sender: &mpsc::Sender<Vec<String>>,
 ) -> Result<()> {
-    let file = InputFile::open(path).map_err(LoadError)?;
+    let path = &file.location;
     let batches = ParquetRecordBatchReaderBuilder::try_new(file.open_reader()?)?;
     let batches = batches.with_batch_size(ROWS_PER_BATCH).build()?;
     let send_calls = |conflicts| {
+        file.check_version().map_err(crate::LoadError)?;
         let calls = format_restore_calls(&CatalogDump { conflicts, ..Default::default() })?;
         anyhow::Ok(sender.blocking_send(calls)?)
     };

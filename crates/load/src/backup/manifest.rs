@@ -114,25 +114,50 @@ impl BackupFile {
         self.path.file_stem()?.to_str()?.split('-').next()
     }
 
-    /// Fails unless the file in `directory` has the recorded length and hash.
-    pub async fn verify_contents(&self, directory: &Location) -> Result<()> {
-        let (path, file) = (directory.join_path(&self.path), self.clone());
-        let message = format!("the backup is damaged: {path}");
-        let verify_hash = move || {
-            let (input, mut hasher) =
-                (InputFile::open(&path).map_err(LoadError)?, blake3::Hasher::new());
-            let (actual, expected) = (input.length, file.byte_count);
+    /// Returns the current version of the file in `directory`, which must have the recorded length.
+    pub async fn open_version(&self, directory: &Location) -> Result<InputFile> {
+        let (path, expected) = (directory.join_path(&self.path), self.byte_count);
+        let open_file = move || {
+            let input = InputFile::open(&path).map_err(LoadError)?;
+            let actual = input.length;
             ensure!(actual == expected, "it has {actual} bytes, expected {expected}");
-            hasher.update_reader(input.open_reader()?)?;
-            ensure!(hasher.finalize().to_string() == file.blake3, "its checksum does not match");
-            Ok(())
+            Ok(input)
         };
-        tokio::task::spawn_blocking(verify_hash).await?.context(message)
+        let result = tokio::task::spawn_blocking(open_file).await?;
+        result.with_context(|| self.describe_damage(directory))
+    }
+
+    /// Returns a version of the file in `directory` that has the recorded length and hash.
+    pub async fn verify_contents(&self, directory: &Location) -> Result<InputFile> {
+        let (input, file) = (self.open_version(directory).await?, self.clone());
+        let verify_hash = move || {
+            file.check_hash(blake3::Hasher::new().update_reader(input.open_reader()?)?.finalize())?;
+            anyhow::Ok(input)
+        };
+        let result = tokio::task::spawn_blocking(verify_hash).await?;
+        result.with_context(|| self.describe_damage(directory))
+    }
+
+    fn check_hash(&self, actual: blake3::Hash) -> Result<()> {
+        ensure!(actual.to_string() == self.blake3, "its checksum does not match");
+        Ok(())
+    }
+
+    fn describe_damage(&self, directory: &Location) -> String {
+        format!("the backup is damaged: {}", directory.join_path(&self.path))
     }
 }
 
-pub async fn read_catalog(directory: &Location) -> Result<CatalogDump> {
-    let path = directory.join_path(CATALOG_FILE);
-    let context = || format!("cannot read {path}");
-    serde_json::from_slice(&path.read_file().await.with_context(context)?).with_context(context)
+/// Reads the catalog in `directory`, which must have the hash of its entry in `files`.
+pub async fn read_catalog(directory: &Location, files: &[BackupFile]) -> Result<CatalogDump> {
+    let file = files.iter().find(|file| file.path.as_os_str() == CATALOG_FILE);
+    let file = file.with_context(|| format!("the manifest of {directory} lacks {CATALOG_FILE}"))?;
+    let read_contents = async {
+        let json = directory.join_path(CATALOG_FILE).read_file().await?;
+        file.check_hash(blake3::hash(&json))?;
+        anyhow::Ok(json)
+    };
+    let json = read_contents.await.with_context(|| file.describe_damage(directory))?;
+    serde_json::from_slice(&json)
+        .with_context(|| format!("cannot read {}", directory.join_path(CATALOG_FILE)))
 }

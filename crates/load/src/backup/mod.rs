@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use rumordb_catalog::CatalogDump;
 use rumordb_types::Distribution;
@@ -149,7 +149,7 @@ async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<
         backup.detect_lost_cut().await;
     }
     let mut files = result?;
-    let catalog = read_catalog(&backup.directory).await?;
+    let catalog = read_catalog(&backup.directory, &files).await?;
     let exports = backup.prepare_exports(&catalog)?;
 
     let progress = ProgressBar::new(exports.iter().map(|(_, files)| files.len() as u64).sum())
@@ -176,6 +176,9 @@ async fn write_files(backup: &Arc<Backup>, connections: NonZeroUsize) -> Result<
         files.extend(result?);
     }
     files.sort_by(|left, right| left.path.cmp(&right.path));
+    // A rotation may have deleted an earlier backup, or a part of this one, meanwhile.
+    let checks = stream::iter(&files).map(|file| file.open_version(&backup.directory));
+    checks.buffer_unordered(connections.get()).map_ok(drop).try_collect::<()>().await?;
     let (cut, notices) = (backup.plan.cut.clone(), backup.plan.notices.clone());
     let manifest = Manifest { started_at: backup.started_at, cut, notices, files };
     manifest.write_file(&backup.directory).await?;

@@ -2,7 +2,7 @@
 //! and retention policies. So only a superuser can read a table that is partly restored, and no row
 //! arrives after its expiry.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,13 +17,13 @@ use tokio_postgres::Client;
 use super::BackupSummary;
 use super::catalog_calls::format_restore_calls;
 use super::conflicts::read_conflict_calls;
-use super::manifest::{CATALOG_FILE, Manifest, read_catalog};
+use super::manifest::{Manifest, read_catalog};
 use super::table_selection::select_table;
 use crate::cluster::{
     COMMIT_AND_SHOW_TOKEN, Cluster, begin_transaction, convert_error, parse_rows, print_warning,
     quote_literal,
 };
-use crate::location::Location;
+use crate::location::{InputFile, Location};
 use crate::source::{interleave_pieces, open_sources};
 use crate::table::{Table, TableColumn};
 use crate::upload::upload_pieces;
@@ -34,6 +34,9 @@ const RECEIPT_TABLE: &str = "rumordb_stores.receipts";
 const CONFIRM_RECEIPTS: &str = "UPDATE rumordb_stores.receipts \
     SET replicated_sequence = applied_sequence, unreplicated_commits = '\\x00' \
     WHERE replicated_sequence < applied_sequence";
+
+/// By their paths in the manifest.
+type VerifiedFiles = HashMap<PathBuf, InputFile>;
 
 /// The command line of `rumordb restore`.
 #[derive(clap::Args)]
@@ -59,14 +62,11 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     let directory = Location::parse(&options.directory).map_err(LoadError)?;
     let mut manifest = Manifest::read_file(&directory).await?;
     let (cluster, client) = Cluster::connect(&options.dsn).await.map_err(LoadError)?;
-    for file in manifest.files.iter().filter(|file| file.path.as_os_str() == CATALOG_FILE) {
-        file.verify_contents(&directory).await?;
-    }
-    let mut catalog = read_catalog(&directory).await?;
+    let mut catalog = read_catalog(&directory, &manifest.files).await?;
     if let Some(name) = &options.table {
         catalog = select_table(catalog, &mut manifest, name, options.new_name.as_deref())?;
     }
-    verify_files(&manifest, &directory).await?;
+    let inputs = verify_files(&manifest, &directory).await?;
     let summary = manifest.build_summary(&catalog);
     rename_duplicate_indexes(&mut catalog);
     check_names(&client, &catalog).await.context("nothing was restored")?;
@@ -83,11 +83,11 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     let load_tables = async {
         for definition in &definitions {
             let result =
-                load_table(&cluster, &token, definition, &manifest, &directory, &options).await;
+                load_table(&cluster, &token, definition, &manifest, &inputs, &options).await;
             token =
                 result.with_context(|| format!("cannot restore table \"{}\"", definition.name))?;
         }
-        token = load_conflicts(&cluster, token.clone(), &manifest, &directory)
+        token = load_conflicts(&cluster, token.clone(), &manifest, &inputs)
             .await
             .context("cannot restore system.conflicts")?;
         // With the token, no cut has the privileges without all rows.
@@ -104,18 +104,16 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     })
 }
 
-async fn verify_files(manifest: &Manifest, directory: &Location) -> Result<()> {
+/// Returns the versions of the files that have the hashes of `manifest`. A restore reads no others.
+async fn verify_files(manifest: &Manifest, directory: &Location) -> Result<VerifiedFiles> {
     let progress =
         create_progress_bar("checking", manifest.files.iter().map(|file| file.byte_count).sum());
-    let tasks = manifest
-        .files
-        .iter()
-        .map(async |file| file.verify_contents(directory).await.map(|()| file.byte_count));
-    let mut results = stream::iter(tasks).buffer_unordered(get_core_count());
-    while let Some(byte_count) = results.try_next().await? {
-        progress.inc(byte_count);
-    }
-    Ok(())
+    let tasks = manifest.files.iter().map(async |file| {
+        let input = file.verify_contents(directory).await?;
+        progress.inc(file.byte_count);
+        Ok((file.path.clone(), input))
+    });
+    stream::iter(tasks).buffer_unordered(get_core_count()).try_collect().await
 }
 
 /// Renames each index that concurrent DDL has left with the name of another object.
@@ -200,15 +198,15 @@ async fn load_table(
     token: &str,
     table: &Table,
     manifest: &Manifest,
-    directory: &Location,
+    inputs: &VerifiedFiles,
     options: &RestoreOptions,
 ) -> Result<String> {
     let upload = async {
         let files = manifest.list_files(Some(&table.name)).collect_vec();
-        let locations = files.iter().map(|file| directory.join_path(&file.path)).collect();
+        let inputs = stream::iter(&files).map(|file| Ok(inputs[&file.path].clone()));
         let format = FormatOptions { is_backup: true, ..FormatOptions::default() };
         let sources =
-            open_sources(locations, table, &format, cluster.compute_max_chunk_weight()).await?;
+            open_sources(inputs, table, &format, cluster.compute_max_chunk_weight()).await?;
         let partition_names = files.iter().map(|file| file.get_partition_name());
         let partitions = partition_names.zip(sources.into_iter().map(Arc::new)).into_group_map();
         let pieces = interleave_pieces(&partitions.into_values().collect_vec())?;
@@ -230,12 +228,12 @@ async fn load_conflicts(
     cluster: &Cluster,
     mut token: String,
     manifest: &Manifest,
-    directory: &Location,
+    inputs: &VerifiedFiles,
 ) -> Result<String> {
     let files = manifest.list_files(None).filter(|file| file.row_count > Some(0));
-    let paths = files.map(|file| directory.join_path(&file.path)).collect_vec();
+    let files = files.map(|file| inputs[&file.path].clone()).collect_vec();
     let (sender, mut transactions) = tokio::sync::mpsc::channel(1);
-    let read_files = move || paths.iter().try_for_each(|path| read_conflict_calls(path, &sender));
+    let read_files = move || files.iter().try_for_each(|file| read_conflict_calls(file, &sender));
     let reader = tokio::task::spawn_blocking(read_files);
     let client = cluster.connect_client(0).await.map_err(LoadError)?;
     while let Some(calls) = transactions.recv().await {

@@ -15,6 +15,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
 use bigdecimal::BigDecimal;
 use rumordb_sql::{
     TimeZone, assign_array_in_zone, cast_array, find_column_type, find_invalid_value, format_value,
+    parse_text,
 };
 use rumordb_types::array::read_value;
 use rumordb_types::{ColumnType, ElementType, SqlError, SqlResult, SqlState};
@@ -40,14 +41,16 @@ pub fn check_convertible(source: &DataType, column: &TableColumn) -> SqlResult<(
         }
         _ if source.is_nested() => false,
         (.., Array(_)) => source.is_null() || source.is_string(),
-        (DataType::FixedSizeBinary(_), _, Bytea) => true,
+        (DataType::FixedSizeBinary(_), source_type, target_type) => {
+            target_type == Bytea || (source_type, target_type) == (Uuid, Uuid)
+        }
         (_, Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz) => true,
         (_, source_type, target_type) => {
             source.is_null()
                 || source.is_string()
                 || source_type == target_type
                 || source.is_numeric() && target.is_numeric()
-                || target.is_string() && !matches!(source, DataType::FixedSizeBinary(_))
+                || target.is_string()
         }
     };
     if is_convertible {
@@ -61,7 +64,7 @@ pub fn check_convertible(source: &DataType, column: &TableColumn) -> SqlResult<(
 }
 
 /// Returns true if every value of type `source` is a value of `column_type`.
-pub fn is_conversion_infallible(source: &DataType, column_type: ColumnType) -> bool {
+fn is_conversion_infallible(source: &DataType, column_type: ColumnType) -> bool {
     let target = column_type.to_arrow();
     match (source, &target) {
         (_, DataType::Utf8) => false,
@@ -99,7 +102,15 @@ pub fn convert_array(
     {
         let lists =
             cast(array, &DataType::List(field.clone())).map_err(|error| (0, error.into()))?;
-        return convert_lists(lists.as_list(), &describe_elements(column, element), options);
+        let texts = convert_lists(lists.as_list(), &describe_elements(column, element), options)?;
+        // A node parses these texts, and that of a time can be out of range.
+        if element.to_column_type().to_arrow().is_temporal() {
+            for (row, text) in texts.as_string::<i32>().iter().enumerate() {
+                let value = text.map(|text| parse_text(column.column_type, text));
+                value.transpose().map_err(|error| (row, error))?;
+            }
+        }
+        return Ok(texts);
     }
     let is_local_time = column.column_type == ColumnType::TimestampTz
         && !matches!(array.data_type(), DataType::Timestamp(_, Some(_)));

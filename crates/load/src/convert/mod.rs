@@ -16,7 +16,7 @@ use rumordb_sql::{
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
-pub use self::array::{RowError, check_convertible, convert_array, is_conversion_infallible};
+pub use self::array::{RowError, check_convertible, convert_array};
 pub use self::temporal::set_time_zone;
 use crate::FormatOptions;
 use crate::table::TableColumn;

@@ -97,10 +97,12 @@ fn standardize_number(text: &str, separator: DecimalSeparator) -> Option<String>
         .split(|character| character == group_character || GROUP_SPACES.contains(&character));
     let mut number = groups.next()?.to_owned();
     let leading_digits = number.trim_start_matches(['+', '-']);
-    let can_lead_groups =
-        (1..=3).contains(&leading_digits.len()) && !leading_digits.starts_with('0');
+    let are_digits = |group: &str| group.bytes().all(|byte| byte.is_ascii_digit());
+    let can_lead_groups = (1..=3).contains(&leading_digits.len())
+        && are_digits(leading_digits)
+        && !leading_digits.starts_with('0');
     for group in groups {
-        number += (can_lead_groups && group.len() == 3).then_some(group)?;
+        number += (can_lead_groups && group.len() == 3 && are_digits(group)).then_some(group)?;
     }
     Some(number + &text[whole_length..].replacen(decimal_character, ".", 1))
 }

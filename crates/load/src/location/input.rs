@@ -32,14 +32,14 @@ static BLOCKS: LazyLock<Cache<(u64, u64), Bytes>> = LazyLock::new(|| {
 });
 
 /// One version of a file. It holds no file descriptor.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct InputFile {
     pub location: Location,
     pub length: u64,
     version: Version,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Version {
     Local(std::path::PathBuf, Metadata),
     Object(Arc<Object>),
@@ -89,9 +89,14 @@ impl InputFile {
         Ok(Self { location: location.clone(), length, version })
     }
 
+    /// Fails if a local file has been changed or replaced.
     pub fn open_reader(&self) -> io::Result<FileReader> {
         let contents = match &self.version {
-            Version::Local(path, _) => Contents::Local(File::open(path)?.into()),
+            Version::Local(path, metadata) => {
+                let file = File::open(path)?;
+                compare_versions(&file.metadata()?, metadata)?;
+                Contents::Local(file.into())
+            }
             Version::Object(object) => Contents::Object(object.clone()),
         };
         Ok(FileReader { contents, length: self.length, position: Arc::default() })
@@ -100,12 +105,16 @@ impl InputFile {
     /// Fails if a local file has been changed or replaced. Each request for an object checks that itself.
     pub fn check_version(&self) -> SqlResult<()> {
         let Version::Local(path, metadata) = &self.version else { return Ok(()) };
-        let get_version = |file: &Metadata| (file.ino(), file.len(), file.modified().ok());
-        if get_version(&std::fs::metadata(path)?) == get_version(metadata) {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::IO_ERROR, CHANGED_FILE_MESSAGE))
+        Ok(compare_versions(&std::fs::metadata(path)?, metadata)?)
     }
+}
+
+fn compare_versions(actual: &Metadata, expected: &Metadata) -> io::Result<()> {
+    let get_version = |file: &Metadata| (file.dev(), file.ino(), file.len(), file.modified().ok());
+    if get_version(actual) == get_version(expected) {
+        return Ok(());
+    }
+    Err(io::Error::other(CHANGED_FILE_MESSAGE))
 }
 
 impl Object {
@@ -129,7 +138,20 @@ impl Object {
         let range = index * BLOCK_LENGTH..((index + 1) * BLOCK_LENGTH).min(*size);
         let options =
             GetOptions { if_match: e_tag.clone(), range: Some(range.into()), ..Default::default() };
-        self.bucket.store.get_opts(location, options).await?.bytes().await
+        let object = self.bucket.store.get_opts(location, options).await?;
+        // Some servers ignore `If-Match`.
+        if object.meta.size != *size
+            || object
+                .meta
+                .e_tag
+                .as_ref()
+                .zip(e_tag.as_ref())
+                .is_some_and(|(actual, expected)| actual != expected)
+        {
+            let (path, source) = (location.to_string(), CHANGED_FILE_MESSAGE.into());
+            return Err(object_store::Error::Precondition { path, source });
+        }
+        object.bytes().await
     }
 }
 

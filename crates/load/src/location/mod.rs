@@ -116,6 +116,40 @@ impl Location {
         Ok(files)
     }
 
+    /// Returns the directories that contain this location, also through a symbolic link.
+    pub fn list_ancestors(&self) -> Vec<Self> {
+        match self {
+            Self::Local(path) => {
+                let path = path.canonicalize().unwrap_or_default();
+                path.ancestors().skip(1).map(|path| Self::Local(path.to_owned())).collect()
+            }
+            Self::Object(bucket, key) => (0..key.parts().count())
+                .map(|length| Self::Object(bucket.clone(), key.parts().take(length).collect()))
+                .collect(),
+        }
+    }
+
+    /// Fails if no file below this directory may be loaded. An entry that cannot be read counts as absent,
+    /// because a user needs no permission for the directories above the files.
+    pub async fn check_markers(&self) -> SqlResult<()> {
+        for name in TABLE_LOG_DIRECTORIES.into_iter().chain([INCOMPLETE_MARKER]) {
+            let marker = self.join_path(name);
+            let is_present = match &marker {
+                Self::Local(path) => path.exists(),
+                Self::Object(bucket, key) if name == INCOMPLETE_MARKER => {
+                    bucket.has_object(key).await.unwrap_or(false)
+                }
+                Self::Object(..) => {
+                    marker.list_entries(1).await.is_ok_and(|files| !files.is_empty())
+                }
+            };
+            if is_present {
+                is_data_file(Path::new(name), 0).map_err(|error| add_location(error, self))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns at most `limit` of the files below this directory, in name order.
     async fn list_entries(&self, limit: usize) -> SqlResult<Vec<Entry>> {
         let mut entries: Vec<Entry> = match self.clone() {

@@ -30,13 +30,16 @@ impl Location {
         let create_marker = async {
             match self.join_path(INCOMPLETE_MARKER) {
                 Self::Local(path) => {
+                    let absolute_path = std::path::absolute(&path)?;
+                    let new_paths: Vec<_> =
+                        absolute_path.ancestors().take_while(|path| !path.exists()).collect();
                     DirBuilder::new()
                         .recursive(true)
                         .mode(0o700)
                         .create(path.with_file_name(""))?;
                     build_file_options().create_new(true).open(&path)?;
-                    sync_parent(&path)?;
                     sync_parent(&path.with_file_name(""))?;
+                    new_paths.into_iter().try_for_each(sync_parent)?;
                 }
                 Self::Object(bucket, key) => {
                     bucket
@@ -56,9 +59,15 @@ impl Location {
         result
     }
 
-    /// Removes the marker of [`Self::reserve_directory`].
+    /// Durably removes the marker of [`Self::reserve_directory`], after the earlier removals.
     pub async fn release_directory(&self) -> Result<()> {
-        self.join_path(INCOMPLETE_MARKER).remove_file().await
+        let sync_directory = || match self {
+            Self::Local(path) => File::open(path).and_then(|directory| directory.sync_all()),
+            Self::Object(..) => Ok(()),
+        };
+        sync_directory().with_context(|| format!("cannot write {self}"))?;
+        self.join_path(INCOMPLETE_MARKER).remove_file().await?;
+        sync_directory().with_context(|| format!("cannot write {self}"))
     }
 
     /// Removes everything but the marker from this reserved directory.

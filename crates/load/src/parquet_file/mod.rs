@@ -17,9 +17,9 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
 use self::raw_types::{RawType, build_raw_schema};
-use crate::convert::{check_convertible, convert_array, is_conversion_infallible, set_time_zone};
+use crate::convert::{check_convertible, convert_array, set_time_zone};
 use crate::location::{FileReader, InputFile};
-use crate::table::{FieldMapping, Table, TableColumn};
+use crate::table::{FieldMapping, Table, check_field_names};
 use crate::{FormatOptions, add_location};
 
 /// The weight of a row whose encoded size is small. It limits the row count of a chunk.
@@ -56,13 +56,7 @@ impl ParquetFile {
         integrity::check_row_count(metadata.metadata()).map_err(build_format_error)?;
         let fields = metadata.schema().fields();
         let names: Vec<String> = fields.iter().map(|field| field.name().clone()).collect();
-        if names.contains(&String::new()) && !options.ignored_columns.contains(&String::new()) {
-            return Err(SqlError::new(
-                SqlState::UNDEFINED_COLUMN,
-                "a field of the file has no name",
-            )
-            .with_hint("To leave it out, pass --ignore-column ''."));
-        }
+        check_field_names(&names, &options.ignored_columns)?;
         let mapping = table.map_fields(&names, &options.ignored_columns)?;
         for (index, column) in &mapping.fields {
             check_convertible(fields[*index].data_type(), column)?;
@@ -114,7 +108,7 @@ impl ParquetFile {
         ranges
     }
 
-    /// Checks the pages, and the values that their types and statistics do not prove valid.
+    /// Checks the pages and decodes all values, because a page without a checksum can be damaged.
     pub fn validate_rows(
         &self,
         input: &InputFile,
@@ -125,16 +119,7 @@ impl ParquetFile {
         if range.rows.start == 0 {
             self.check_pages(input.open_reader()?, row_group)?;
         }
-        let fields = self
-            .mapping
-            .fields
-            .iter()
-            .filter(|(index, column)| !self.is_proven_valid(row_group, *index, column));
-        let fields: Vec<_> = fields.cloned().collect();
-        if fields.is_empty() {
-            return Ok(());
-        }
-        self.read_fields(input, range, &fields, options, |_| Ok(()))
+        self.read_fields(input, range, options, |_| Ok(()))
     }
 
     /// Passes the converted rows to `consume`.
@@ -145,7 +130,7 @@ impl ParquetFile {
         options: &FormatOptions,
         mut consume: impl FnMut(RecordBatch) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        self.read_fields(input, range, &self.mapping.fields, options, |arrays| {
+        self.read_fields(input, range, options, |arrays| {
             consume(RecordBatch::try_new(self.mapping.schema.clone(), arrays)?)
         })
     }
@@ -172,34 +157,15 @@ impl ParquetFile {
         leaf_index.map(|leaf| row_group.column(leaf))
     }
 
-    fn is_proven_valid(
-        &self,
-        row_group: &RowGroupMetaData,
-        field_index: usize,
-        column: &TableColumn,
-    ) -> bool {
-        let field = self.metadata.schema().field(field_index);
-        // The statistics of a list describe its elements.
-        let chunk = self
-            .find_column_chunk(row_group, field_index)
-            .filter(|_| !field.data_type().is_nested());
-        let null_count = chunk.and_then(|chunk| chunk.statistics()?.null_count_opt());
-        if column.is_nullable && null_count == Some(row_group.num_rows() as u64) {
-            return true;
-        }
-        let has_valid_nulls = column.is_nullable || !field.is_nullable() || null_count == Some(0);
-        has_valid_nulls && is_conversion_infallible(field.data_type(), column.column_type)
-    }
-
     fn read_fields(
         &self,
         input: &InputFile,
         range: &RowRange,
-        fields: &[(usize, TableColumn)],
         options: &FormatOptions,
         mut consume: impl FnMut(Vec<ArrayRef>) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let row_group = self.metadata.metadata().row_group(range.row_group_index);
+        let fields = &self.mapping.fields;
         let projection = ProjectionMask::roots(
             self.metadata.parquet_schema(),
             fields.iter().map(|field| field.0),
