@@ -55,6 +55,16 @@ pub fn assign_array_in_zone(
     if let Some(plain) = convert_to_plain_layout(array)? {
         return assign_array_in_zone(&plain, column_type, zone);
     }
+    if let (DataType::List(field), ColumnType::Array(element)) = (array.data_type(), column_type)
+        && let (source, target) = (field.data_type(), element.to_column_type().to_arrow())
+        && *source != target
+        && !(source.is_string() || source.is_nested())
+        && is_cast_defined(source, &target)
+        && !is_cast_explicit_only(source, &target)
+    {
+        let lists = cast_array_in_zone(array, &DataType::new_list(target, true), zone)?;
+        return assign_array_in_zone(&lists, column_type, zone);
+    }
     let (source, target) = (array.data_type(), &column_type.to_arrow());
     if is_cast_explicit_only(source, target)
         || !is_cast_defined(source, target)

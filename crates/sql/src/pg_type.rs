@@ -194,14 +194,14 @@ pub fn resolve_type_oid(data_type: &ast::DataType) -> SqlResult<u32> {
         found.map_or_else(|| convert_sql_type(data_type).map(PgType::from_column_type), Ok)
     };
     Ok(match data_type {
-        ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
-            match resolve_element(element)? {
-                PgType { array_oid: 0, .. } | PgType { oid: JSON_OID | JSONB_OID, .. } => {
-                    return Err(SqlError::unsupported(format_args!("type {data_type}")));
-                }
-                found => found.array_oid,
+        ast::DataType::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
+        ) => match resolve_element(element)? {
+            PgType { array_oid: 0, .. } | PgType { oid: JSON_OID | JSONB_OID, .. } => {
+                return Err(SqlError::unsupported(format_args!("type {data_type}")));
             }
-        }
+            found => found.array_oid,
+        },
         _ => resolve_element(data_type)?.oid,
     })
 }

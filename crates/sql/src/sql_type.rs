@@ -23,8 +23,8 @@ pub(crate) fn has_undeclared_scale(column_type: ColumnType) -> bool {
 
 /// Returns the type of a column that is declared as `sql_type`.
 pub fn convert_declared_type(sql_type: &ast::DataType) -> SqlResult<ColumnType> {
-    use ast::ArrayElemTypeDef::SquareBracket;
-    let ast::DataType::Array(SquareBracket(element, _)) = sql_type else {
+    use ast::ArrayElemTypeDef::{Qualified, SquareBracket};
+    let ast::DataType::Array(SquareBracket(element, _) | Qualified(element, _)) = sql_type else {
         return convert_sql_type(sql_type);
     };
     let array_type = convert_sql_type(element).ok().and_then(ColumnType::find_array_type);

@@ -1,9 +1,9 @@
 """Arrays are converted element by element, by the rules of their elements."""
 
 import pyarrow.parquet
-import pytest
 from support.cluster import fetch_rows, fetch_value, run_rumordb
 from support.connections import execute_unless_unsupported
+from support.loading import copy_arrow_table
 
 
 def assert_stored_dates(connection, second_element):
@@ -15,7 +15,6 @@ def assert_stored_dates(connection, second_element):
     assert fetch_value(connection, "SELECT days::text FROM visits") == "{2024-01-02,2024-01-02}"
 
 
-@pytest.mark.xfail(strict=True, reason="each element is converted to the column's type")
 def test_assigned_array_constructor_has_the_common_type_of_its_elements(unprepared_connection):
     assert_stored_dates(unprepared_connection, "'2024-01-01 20:00+00'")
 
@@ -39,7 +38,6 @@ def assert_copied_array(connection, selected_expression):
     ) == [("{0.10000000149011612}", True)]
 
 
-@pytest.mark.xfail(strict=True, reason="the array is converted through its text")
 def test_insert_select_widens_the_elements_of_an_array(unprepared_connection):
     assert_copied_array(unprepared_connection, "samples")
 
@@ -64,7 +62,6 @@ def read_exported_logical_type(cluster, directory, expression):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="only top-level columns are annotated")
 def test_export_annotates_the_elements_of_a_uuid_array(default_cluster, tmp_path):
     assert (
         read_exported_logical_type(default_cluster, tmp_path / "export", "ARRAY[md5('a')::uuid]")
@@ -88,7 +85,6 @@ def assert_list_is_appended(connection, placeholder):
         assert fetch_value(connection, "SELECT item_ids FROM baskets") == [1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="arrays have no common type")
 def test_array_concatenation_widens_integer_elements(unprepared_connection):
     assert_list_is_appended(unprepared_connection, "%s")
 
@@ -97,10 +93,27 @@ def test_array_concatenation_widens_integer_elements_control(unprepared_connecti
     assert_list_is_appended(unprepared_connection, "%s::bigint[]")
 
 
-@pytest.mark.xfail(strict=True, reason="a vertical tab does not count as whitespace")
 def test_array_text_treats_a_vertical_tab_as_whitespace(unprepared_connection):
     assert fetch_value(unprepared_connection, "SELECT ARRAY['a' || chr(11)]::text") == '{"a\x0b"}'
 
 
 def test_array_text_treats_a_vertical_tab_as_whitespace_control(unprepared_connection):
     assert fetch_value(unprepared_connection, "SELECT ARRAY['a' || chr(12)]::text") == '{"a\x0c"}'
+
+
+def test_updated_array_constructor_rounds_its_elements_as_floats(unprepared_connection):
+    unprepared_connection.execute("CREATE TABLE readings (sample float8, counts int[])")
+    unprepared_connection.execute("INSERT INTO readings VALUES (1.5)")
+    unprepared_connection.execute("UPDATE readings SET counts = ARRAY[sample, 2.5]")
+    assert fetch_value(unprepared_connection, "SELECT counts FROM readings") == [2, 2]
+
+
+def test_arrow_list_converts_by_its_elements(unprepared_connection):
+    unprepared_connection.execute("CREATE TABLE readings (samples float8[])")
+    table = pyarrow.table({"samples": pyarrow.array([[0.1]], pyarrow.list_(pyarrow.float32()))})
+    assert copy_arrow_table(unprepared_connection, "readings", table) is None
+    assert fetch_value(unprepared_connection, "TABLE readings") == [0.10000000149011612]
+
+
+def test_array_text_ends_with_an_escaped_space(unprepared_connection):
+    assert fetch_value(unprepared_connection, r"SELECT '{a\ }'::text[]") == ["a "]

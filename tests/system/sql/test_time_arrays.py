@@ -1,6 +1,5 @@
 """Arrays of times follow the rules of their elements."""
 
-import pytest
 from support.cluster import fetch_value
 from support.large_writes import is_refused
 
@@ -17,7 +16,6 @@ def check_upsert_of_array(start_cluster, value):
     assert fetch_value(connection, "SELECT days::text FROM visits") == "{2026-06-02}"
 
 
-@pytest.mark.xfail(strict=True, reason="the array is converted through its text")
 def test_upsert_converts_an_excluded_array_in_the_session_time_zone(start_cluster):
     check_upsert_of_array(start_cluster, "EXCLUDED.times")
 
@@ -40,7 +38,6 @@ def check_earliest_timestamp_is_readable(start_cluster, time_zone):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the stored text of the array cannot be parsed")
 def test_accepted_array_of_timestamps_is_readable(start_cluster):
     check_earliest_timestamp_is_readable(start_cluster, "Europe/Helsinki")
 

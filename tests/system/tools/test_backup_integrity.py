@@ -43,7 +43,6 @@ def check_incremental_backup_restores(start_cluster, tmp_path, last_name):
     assert fetch_value(target.connect(), "SELECT count(*) FROM items") == 100
 
 
-@pytest.mark.xfail(strict=True, reason="the backup deletes files that it refers to")
 def test_incremental_backup_with_a_reused_name_restores(start_cluster, tmp_path):
     check_incremental_backup_restores(start_cluster, tmp_path, "monday")
 
@@ -142,7 +141,6 @@ def check_restore_holds_one_cut(start_cluster, tmp_path, is_replaced):
     assert result.returncode != 0 or fetch_value(reader, TOTAL_STOCK_QUERY) == 20_000, result.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="a file is read again after its check")
 def test_restore_stops_if_its_objects_are_replaced(start_cluster, tmp_path):
     check_restore_holds_one_cut(start_cluster, tmp_path, is_replaced=True)
 
@@ -175,7 +173,6 @@ def check_accepted_array_restores(
     assert fetch_rows(target.connect(), query) == fetch_rows(source.connect(), query)
 
 
-@pytest.mark.xfail(strict=True, reason="the stored text of the array cannot be parsed")
 def test_backup_of_an_array_with_the_first_day_restores(start_cluster, tmp_path):
     check_accepted_array_restores(start_cluster, tmp_path, "Europe/Helsinki")
 
@@ -215,7 +212,6 @@ def check_refused_load_stores_nothing(start_cluster, tmp_path, column_type, buil
     ), result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the elements' range is not checked")
 def test_load_of_an_array_with_a_date_out_of_range_stores_nothing(start_cluster, tmp_path):
     check_refused_load_stores_nothing(
         start_cluster,
@@ -279,7 +275,6 @@ def check_backup_succeeds_after_a_rename(start_cluster, tmp_path, quoted_name):
     analyst.execute("INSERT INTO analytics.screens VALUES (1)")
 
 
-@pytest.mark.xfail(strict=True, reason="the name is formatted without escaping")
 def test_backup_succeeds_after_a_rename_to_a_name_with_two_quotes(start_cluster, tmp_path):
     check_backup_succeeds_after_a_rename(start_cluster, tmp_path, '"size in """""')
 
@@ -299,10 +294,22 @@ def check_unknown_key_is_reported(start_cluster, tmp_path, key):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="an empty name counts as an ignored column")
 def test_load_refuses_an_empty_json_key(start_cluster, tmp_path):
     check_unknown_key_is_reported(start_cluster, tmp_path, "")
 
 
 def test_load_refuses_an_empty_json_key_control(start_cluster, tmp_path):
     check_unknown_key_is_reported(start_cluster, tmp_path, "title")
+
+
+def test_definition_with_quotes_and_a_time_keeps_its_meaning(start_cluster):
+    """The time gets an offset, so the definition is formatted again."""
+    connection = start_cluster(1).connect()
+    connection.execute("SET TimeZone = 'Europe/Helsinki'")
+    expression = r"""CASE WHEN now() > TIMESTAMPTZ '2020-01-01' THEN 'a''''b\''c' END"""
+    connection.execute(f'CREATE VIEW labels AS SELECT {expression} AS "a""""b\\""c"')
+    connection.execute(f"CREATE TABLE items (id int, label text DEFAULT {expression})")
+    connection.execute("INSERT INTO items VALUES (1)")
+    assert fetch_rows(connection, 'SELECT "a""""b\\""c", label FROM labels, items') == [
+        (r"a''b\'c", r"a''b\'c")
+    ]

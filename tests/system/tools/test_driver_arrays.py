@@ -2,7 +2,6 @@
 
 import adbc_driver_postgresql.dbapi as adbc
 import pyarrow
-import pytest
 import sqlalchemy
 from support.cluster import fetch_value
 
@@ -20,7 +19,6 @@ def check_insert_into_reflected_table(start_cluster, column_type, value):
     assert fetch_value(cluster.connect(), "SELECT tags FROM items") == value
 
 
-@pytest.mark.xfail(strict=True, reason="the default collation of an array is refused")
 def test_sqlalchemy_inserts_into_a_reflected_text_array(start_cluster):
     check_insert_into_reflected_table(start_cluster, "text[]", ["tea"])
 
@@ -37,7 +35,6 @@ def check_adbc_ingestion(start_cluster, value):
     assert fetch_value(cluster.connect(), "SELECT item_ids FROM baskets") == value
 
 
-@pytest.mark.xfail(strict=True, reason="the keyword ARRAY is refused in a type")
 def test_adbc_ingests_a_list_column(start_cluster):
     check_adbc_ingestion(start_cluster, [1, 2])
 

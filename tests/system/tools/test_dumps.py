@@ -28,6 +28,19 @@ def copy_database(source_dsn, target_dsn):
     return result
 
 
+def import_database(source_dsn, target_dsn):
+    """Run the import of docs/schemas.md, and return the CompletedProcess of pg_restore."""
+    dump = subprocess.check_output([find_program("pg_dump"), "--format=custom", source_dsn])
+    options = ["--no-owner", "--no-privileges", "--dbname", target_dsn]
+    return subprocess.run(
+        [find_program("pg_restore"), *options],
+        input=dump,
+        capture_output=True,
+        timeout=120,
+        check=False,
+    )
+
+
 def check_import_keeps_supported_tables(start_cluster, postgres_dsn, time_type):
     cluster = start_cluster(1)
     with psycopg.connect(postgres_dsn, autocommit=True) as source:
@@ -35,13 +48,13 @@ def check_import_keeps_supported_tables(start_cluster, postgres_dsn, time_type):
             CREATE TABLE audit (id int PRIMARY KEY, logged_at {time_type}); INSERT INTO audit VALUES (1, '2026-01-01');
             CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(1, 10);
             CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales SELECT generate_series(1, 100)""")
-    copy_database(postgres_dsn, cluster.nodes[0]["dsn"])
+    result = import_database(postgres_dsn, cluster.nodes[0]["dsn"])
+    assert (result.returncode == 0) == (time_type == "timestamp"), result.stderr
     assert fetch_rows(
         cluster.connect(), "SELECT (SELECT count(*) FROM items), (SELECT count(*) FROM sales)"
     ) == [(10, 100)]
 
 
-@pytest.mark.xfail(strict=True, reason="the import continues after an error")
 def test_import_keeps_the_rows_of_tables_after_a_refused_one(start_cluster, postgres_dsn):
     check_import_keeps_supported_tables(start_cluster, postgres_dsn, "timestamp(3)")
 
@@ -58,13 +71,12 @@ def check_increment_under_range_check(start_cluster, postgres_dsn, is_imported):
     ) as source:
         source.execute(setup)
     if is_imported:
-        assert copy_database(postgres_dsn, cluster.nodes[0]["dsn"]).stderr == ""
+        assert import_database(postgres_dsn, cluster.nodes[0]["dsn"]).stderr == b""
     connection = cluster.connect()
     connection.execute("UPDATE accounts SET balance = balance - 1 WHERE id = 1")
     assert fetch_value(connection, "SELECT balance FROM accounts") == Decimal(9)
 
 
-@pytest.mark.xfail(strict=True, reason="a cast hides the range of the CHECK")
 def test_imported_range_check_allows_increments(start_cluster, postgres_dsn):
     check_increment_under_range_check(start_cluster, postgres_dsn, is_imported=True)
 

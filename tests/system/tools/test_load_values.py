@@ -137,13 +137,14 @@ def test_parquet_value_that_is_converted_through_its_text_is_exact(start_cluster
 
     large_real = pyarrow.array([2.0**31], pyarrow.float32())
     cases = [
-        ("date", build_dates(-800_000), None),
-        ("date", build_dates(-719_163), None),
+        ("date", build_dates(-3_000_000), None),
+        ("date", build_dates(-800_000), "0222-09-04 BC"),
+        ("date", build_dates(-719_163), "0001-12-31 BC"),
         ("date", build_dates(3_000_000), "10183-09-21"),
         (
             "timestamp",
             pyarrow.array([-800_000 * 86_400_000_000 + 500, 2**63 - 1], pyarrow.timestamp("us")),
-            None,
+            "0222-09-04 00:00:00.0005 BC",
         ),
         ("integer", large_real, None),
         ("numeric(20,0)", large_real, "2147483648"),

@@ -132,8 +132,12 @@ impl CatalogRows {
         fields.extend(build_function_fields(&pg_type.format_function_prefix()));
         self.add_row("pg_type", fields);
         if *array_oid != 0 {
-            let mut fields =
-                build_fields!(oid = array_oid, typname = format!("_{name}"), typelem = oid);
+            let mut fields = build_fields!(
+                oid = array_oid,
+                typname = format!("_{name}"),
+                typelem = oid,
+                typcollation = get_collation_oid(pg_type)
+            );
             fields.extend(build_function_fields(ARRAY_FUNCTION_PREFIX));
             self.add_row("pg_type", fields);
         }

@@ -14,8 +14,8 @@ use super::parameter::ArgumentDecoder;
 const EPOCH_DAYS: i64 = 10_957;
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS * MICROSECONDS_PER_DAY;
-/// The years 1 to 9999, in days since 1970.
-const DAY_RANGE: std::ops::Range<i64> = -719_162..2_932_897;
+/// The days that a text can name, from 24 November 4714 BC to the end of 262142, in days since 1970.
+const DAY_RANGE: std::ops::Range<i64> = -2_440_588..95_026_237;
 
 /// Decodes a value of `column_type`, without applying its length or precision.
 pub fn decode_binary(column_type: ColumnType, bytes: &[u8]) -> SqlResult<Argument> {

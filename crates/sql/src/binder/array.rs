@@ -58,9 +58,9 @@ pub(super) fn reject_variable_elements(sql_type: SqlType) -> Result<()> {
 /// Returns the type to which a cast to the array type `data_type` converts each element.
 pub(super) fn resolve_element_type(data_type: &ast::DataType) -> Result<SqlType> {
     match data_type {
-        ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) if is_bpchar(element) => {
-            Ok(SqlType::PaddedText)
-        }
+        ast::DataType::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
+        ) if is_bpchar(element) => Ok(SqlType::PaddedText),
         _ => resolve_type_name(data_type).map(get_cast_element_type),
     }
 }

@@ -64,9 +64,21 @@ pub(super) fn compute_conversion_cost(source: SqlType, target: SqlType) -> Optio
     };
     match source {
         SqlType::Unknown => Some(if target == TEXT { 0 } else { cost }),
+        _ if is_widened_array(source, target) => Some(cost),
         _ if source_category != target_category || source_rank > target_rank => None,
         _ => Some(if source_rank == target_rank { 0 } else { cost }),
     }
+}
+
+/// Returns whether both types are arrays of numbers or times, and the elements of `target` have the higher rank.
+fn is_widened_array(source: SqlType, target: SqlType) -> bool {
+    let (SqlType::Array(source), SqlType::Array(target)) = (source, target) else { return false };
+    let [(source_category, source_rank), (target_category, target_rank)] =
+        [source, target].map(|element| classify_type(SqlType::Scalar(element)));
+    source_category == target_category
+        && source_category != Category::Character
+        && source_rank < target_rank
+        && !target.to_arrow().is_decimal()
 }
 
 /// Returns the type that holds the values of `left` and `right`.
@@ -76,7 +88,8 @@ pub(super) fn find_common_type(left: SqlType, right: SqlType) -> Option<SqlType>
     let higher = if left_rank >= right_rank { left } else { right };
     Some(match (left, right) {
         (known, SqlType::Unknown) | (SqlType::Unknown, known) => known,
-        _ if left == right => left,
+        _ if left == right || is_widened_array(right, left) => left,
+        _ if is_widened_array(left, right) => right,
         (
             SqlType::Array(left @ (Numeric { .. } | UnconstrainedNumeric)),
             SqlType::Array(right @ (Numeric { .. } | UnconstrainedNumeric)),

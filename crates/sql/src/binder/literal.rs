@@ -61,9 +61,13 @@ pub(super) fn evaluate_constant(expression: &Expr) -> Option<ScalarValue> {
 pub(super) fn resolve_type_name(data_type: &ast::DataType) -> Result<SqlType> {
     match (data_type, SqlType::from_oid(resolve_type_oid(data_type).map_err(wrap_error)?)) {
         (_, found @ SqlType::Catalog(_)) => Ok(found),
-        (ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)), _) => {
-            convert_sql_type(element).map(SqlType::Array)
-        }
+        (
+            ast::DataType::Array(
+                ArrayElemTypeDef::SquareBracket(element, _)
+                | ArrayElemTypeDef::Qualified(element, _),
+            ),
+            _,
+        ) => convert_sql_type(element).map(SqlType::Array),
         _ => convert_sql_type(data_type).map(SqlType::Scalar),
     }
     .map_err(wrap_error)

@@ -6,7 +6,7 @@ use rumordb_types::{ColumnType, ElementType, SqlError, SqlResult, SqlState, Valu
 
 use crate::cast::format_array;
 use crate::functions::result_size::ResultSize;
-use crate::{TimeZone, format_value};
+use crate::{TimeZone, format_value, parse_text};
 
 /// Returns the elements of `{a,"b c",NULL}`.
 pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
@@ -24,7 +24,8 @@ pub fn parse_elements(text: &str) -> SqlResult<Vec<Option<String>>> {
         .strip_prefix('{')
         .and_then(|rest| rest.strip_suffix('}'))
         .ok_or_else(build_error)?;
-    let (mut elements, mut characters) = (Vec::new(), content.trim_ascii().chars().peekable());
+    let (mut elements, mut characters) =
+        (Vec::new(), content.trim_ascii_start().chars().peekable());
     let total_size = ResultSize::default();
     while characters.peek().is_some() {
         total_size.add_bytes(size_of::<String>())?;
@@ -72,11 +73,21 @@ pub fn build_array_value(
     element: ElementType,
     values: impl Iterator<Item = SqlResult<Value>>,
 ) -> SqlResult<Value> {
+    let element_type = element.to_column_type();
+    let is_temporal = element_type.to_arrow().is_temporal();
     let format_element = |value: Value| {
-        let text = (value != Value::Null).then(|| format_value(element.to_column_type(), &value));
-        quote_element(text.as_deref())
+        let text = (value != Value::Null).then(|| format_value(element_type, &value));
+        // An offset can move an instant beyond the days that have a text.
+        if let Some(text) = text.as_deref().filter(|_| is_temporal)
+            && parse_text(element_type, text).ok() != Some(value)
+        {
+            let message = format!("an element of an array is out of range for type {element_type}");
+            return Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message));
+        }
+        Ok(quote_element(text.as_deref()))
     };
-    let elements = values.map_ok(format_element).process_results(|mut texts| texts.join(","))?;
+    let elements =
+        values.map(|value| format_element(value?)).process_results(|mut texts| texts.join(","))?;
     Ok(Value::Text(format!("{{{elements}}}")))
 }
 
@@ -110,8 +121,9 @@ pub(super) fn format_lists(
 /// Returns `element` as it stands in the text form of an array.
 pub fn quote_element(element: Option<&str>) -> String {
     let Some(text) = element else { return "NULL".into() };
+    // PostgreSQL skips a vertical tab as whitespace. The parser keeps it, because earlier releases stored it unquoted.
     let is_special =
-        |character: char| "{},\"\\".contains(character) || character.is_ascii_whitespace();
+        |character: char| "{},\"\\\x0b".contains(character) || character.is_ascii_whitespace();
     if text.is_empty() || text.eq_ignore_ascii_case("NULL") || text.contains(is_special) {
         return format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
     }

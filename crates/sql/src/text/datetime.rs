@@ -14,6 +14,8 @@ pub(crate) const MICROSECONDS_PER_DAY: i64 = 86_400 * MICROSECONDS_PER_SECOND;
 /// PostgreSQL's last years of a DATE and of a timestamp. Both exceed that of [`NaiveDate`].
 const MAX_DATE_YEAR: u32 = 5_874_897;
 const MAX_TIMESTAMP_YEAR: u32 = 294_276;
+/// PostgreSQL's first day, 24 November 4714 BC.
+const MIN_DATE: NaiveDate = NaiveDate::from_ymd_opt(-4713, 11, 24).expect("the date exists");
 
 /// The unparsed rest of a text.
 pub(super) struct Scanner<'a>(pub(super) &'a str);
@@ -54,7 +56,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Reads a date. One after [`NaiveDate::MAX`] is unsupported up to `max_year`, and then invalid.
-    fn read_date(&mut self, max_year: u32) -> Result<NaiveDate, ParseError> {
+    fn read_date(&mut self, max_year: u32, is_common_era: bool) -> Result<NaiveDate, ParseError> {
         // ISO 8601 writes a year before 1 with a sign, which is no separator.
         if self.0.starts_with(['-', '.']) {
             return Err(ParseError::Syntax);
@@ -80,6 +82,10 @@ impl<'a> Scanner<'a> {
         let is_valid_day = || NaiveDate::from_ymd_opt((year % 400) as i32, month, day).is_some();
         if !(1..=max_year).contains(&year) {
             return Err(ParseError::Range);
+        }
+        if !is_common_era {
+            let date = NaiveDate::from_ymd_opt(1 - year as i32, month, day);
+            return date.filter(|date| *date >= MIN_DATE).ok_or(ParseError::Range);
         }
         NaiveDate::from_ymd_opt(year as i32, month, day)
             .ok_or_else(|| if is_valid_day() { ParseError::Unsupported } else { ParseError::Range })
@@ -174,7 +180,11 @@ impl<'a> Scanner<'a> {
     fn read_timestamp(mut self, max_year: u32) -> Result<(i64, i64, Option<TimeZone>), ParseError> {
         let is_epoch =
             Scanner(self.0).read_while(u8::is_ascii_alphabetic).eq_ignore_ascii_case("epoch");
-        let date = self.read_date(max_year)?;
+        // Only in the notation of the output, which is also the stored form of an array's elements.
+        let starts_with_year = Scanner(self.0).read_digits().len() == 4;
+        let text_before_era = self.0.strip_suffix(" BC").filter(|_| starts_with_year);
+        self.0 = text_before_era.unwrap_or(self.0);
+        let date = self.read_date(max_year, text_before_era.is_none())?;
         self.consume_character(&['T', 't']);
         self.0 = self.0.trim_ascii_start();
         let has_time = self.0.starts_with(|character: char| character.is_ascii_digit());
@@ -299,7 +309,7 @@ mod tests {
             "Friday, January 8, 1999",
             "Fri Jan 08 04:05:06 1999 PST",
             "Jan 8 04:05:06 1999",
-            "0099-01-08 BC",
+            "January 8, 99 BC",
             "1999-01-08 04:05:06+02 AD",
             "J2451187",
             "990108",

@@ -224,11 +224,30 @@ pub fn build_assigned_value(expression: Expr, target: ColumnType) -> Expr {
     }
     let expression = match target {
         ColumnType::Array(element) => {
-            rumordb_sql::build_array_cast(expression, element.to_column_type())
+            rumordb_sql::build_array_cast(unify_elements(expression), element.to_column_type())
         }
         _ => expression,
     };
     build_cast(expression, ast::DataType::Text)
+}
+
+/// Gives the elements of `ARRAY[...]` their common type, which a cast of the constructor would not do.
+/// Literals and parameters alone take the type of that cast.
+fn unify_elements(expression: Expr) -> Expr {
+    let is_literal = |element: &Expr| matches!(element, Expr::Value(_));
+    match strip_parentheses(&expression) {
+        Expr::Array(ast::Array { elem, .. }) if elem.len() > 1 && !elem.iter().all(is_literal) => {
+            let condition = Expr::value(ast::Value::Boolean(true));
+            Expr::Case {
+                case_token: ast::helpers::attached_token::AttachedToken::empty(),
+                end_token: ast::helpers::attached_token::AttachedToken::empty(),
+                operand: None,
+                conditions: vec![ast::CaseWhen { condition, result: expression }],
+                else_result: None,
+            }
+        }
+        _ => expression,
+    }
 }
 
 /// Returns `CAST(expression AS data_type)`.
@@ -294,9 +313,23 @@ pub fn format_node<T: ast::VisitMut + Clone + PartialEq + ToString>(
             ControlFlow::Continue(())
         }
     }
+    struct NameEscaper;
+    impl ast::VisitorMut for NameEscaper {
+        type Break = ();
+
+        /// Likewise for the quotes in a name. It prints doubled ones as they are.
+        fn pre_visit_ident(&mut self, name: &mut Ident) -> ControlFlow<()> {
+            if name.quote_style == Some('"') {
+                name.value = name.value.replace('"', "\"\"");
+            }
+            ControlFlow::Continue(())
+        }
+    }
     let mut node = node.clone();
     let _ = ast::VisitMut::visit(&mut node, &mut StringEscaper);
-    let text = node.to_string();
+    let mut escaped_node = node.clone();
+    let _ = ast::VisitMut::visit(&mut escaped_node, &mut NameEscaper);
+    let text = escaped_node.to_string();
     if parse(&text).is_ok_and(|parsed| parsed == node) {
         return Ok(text);
     }

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, Expr};
 use itertools::Itertools;
 use rumordb_sql::TimeZone;
 use rumordb_types::{
-    Assignment, AssignmentAction, SqlError, SqlResult, SqlState, TableSchema, Value,
+    Assignment, AssignmentAction, ColumnType, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
 
 use super::check::constrain_assignments;
@@ -323,8 +323,10 @@ fn classify_value(
             let index = find_visible_column(schema, &name).ok()?;
             let (source, target) =
                 (schema.columns[index].column_type, schema.columns[column].column_type);
-            // Only the binder knows whether a NUMERIC has a text.
-            let is_formatted = source.to_arrow().is_decimal() && target.to_arrow().is_string();
+            // Only the binder knows whether a NUMERIC has a text, and converts the elements of an array.
+            let is_other_array = matches!(source, ColumnType::Array(_)) && source != target;
+            let is_formatted =
+                (source.to_arrow().is_decimal() || is_other_array) && target.to_arrow().is_string();
             (!is_formatted).then_some(Operand::Excluded(index, source))
         }
         _ => constants.add_operand(expression, schema.columns[column].column_type),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, UnaryOperator};
 use itertools::Itertools;
 use rumordb_catalog::{CatalogTable, TableDefinition};
-use rumordb_sql::{ResultColumn, TimeZone};
+use rumordb_sql::{ResultColumn, TimeZone, format_value};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::assignment::AssignedValue;
@@ -23,6 +23,7 @@ use super::key::TableScope;
 use super::query::format_input_reference;
 use super::{AssignmentPlan, Operand};
 use crate::parser::{self, syntax};
+use crate::values::Argument;
 
 /// The lowest and the highest valid value.
 pub type Bounds = (Value, Value);
@@ -52,7 +53,8 @@ pub fn plan_conditions(table: &CatalogTable) -> SqlResult<Vec<Condition>> {
 pub fn describe_checks(table: &CatalogTable) -> SqlResult<Vec<(String, String)>> {
     let describe_check = |text: &String| {
         let (name, expression) = parser::parse_check_constraint(text)?;
-        Ok((name, syntax::strip_parentheses(&expression).to_string()))
+        let expression = syntax::strip_parentheses(&expression);
+        Ok((name, syntax::format_node(expression, parser::parse_expression)?))
     };
     list_current_checks(table)?.iter().map(describe_check).collect()
 }
@@ -196,7 +198,7 @@ fn match_range(table: &TableDefinition, column: usize, expression: &Expr) -> Opt
     };
     // Returns the values above or below `constant`, without the nearest `margin` ones.
     let match_half = |constant: &Expr, is_lower_bound: bool, margin: i8| {
-        let Operand::Constant(constant) = Operand::match_expression(constant)? else { return None };
+        let constant = evaluate_bound(Operand::match_expression(constant)?)?;
         let offset = if is_lower_bound { margin } else { -margin };
         let (lowest, bound, highest) =
             match constant.convert_exactly(table.columns[column].column_type, TimeZone::UTC)? {
@@ -221,6 +223,24 @@ fn match_range(table: &TableDefinition, column: usize, expression: &Expr) -> Opt
                 (true, _) => match_half(right, is_greater, margin),
                 (_, true) => match_half(left, !is_greater, margin),
                 _ => None,
+            }
+        }
+        _ => None,
+    }
+}
+
+/// Returns the value of a constant, or of casts of one to exact numbers, as `pg_dump` writes them.
+fn evaluate_bound(operand: Operand) -> Option<Argument> {
+    match operand {
+        Operand::Constant(constant) => Some(constant),
+        Operand::Cast(operand, target)
+            if target.to_arrow().is_integer() || target.to_arrow().is_decimal() =>
+        {
+            match evaluate_bound(*operand)?.cast_to_type(target, TimeZone::UTC).ok()? {
+                Argument::Typed(source, value @ Value::Decimal(_)) => {
+                    Some(Argument::Numeric(format_value(source, &value)))
+                }
+                constant => Some(constant),
             }
         }
         _ => None,

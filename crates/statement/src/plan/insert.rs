@@ -208,7 +208,10 @@ impl ColumnMapping {
             self.targets.iter().map(|&target| self.table.schema.columns[target].column_type);
         let needs_cast = |(column, target): (&ResultColumn, ColumnType)| {
             target.to_arrow().is_string()
-                && column.storage_type.is_none_or(|source| source.to_arrow().is_decimal())
+                && column.storage_type.is_none_or(|source| {
+                    source.to_arrow().is_decimal()
+                        || matches!(source, ColumnType::Array(_)) && source != target
+                })
         };
         let (ast::Statement::Query(source), true) =
             (&**query, columns.iter().zip(types.clone()).any(needs_cast))

@@ -109,20 +109,7 @@ fn format_intervals(array: &ArrayRef) -> SqlResult<ArrayRef> {
 
 fn create_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>, ParquetError> {
     let converted = ArrowSchemaConverter::new().convert(&schema)?;
-    let annotate_uuid = |(column, field): (&TypePtr, &Arc<Field>)| match field.data_type() {
-        &DataType::FixedSizeBinary(length) => {
-            Type::primitive_type_builder(field.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY)
-                .with_length(length)
-                .with_logical_type(Some(LogicalType::Uuid))
-                .build()
-                .map(Arc::new)
-        }
-        _ => Ok(column.clone()),
-    };
-    let columns = converted.root_schema().get_fields().iter().zip(schema.fields());
-    let root = Type::group_type_builder("schema")
-        .with_fields(columns.map(annotate_uuid).try_collect()?)
-        .build()?;
+    let root = annotate_uuids(&converted.root_schema_ptr())?;
     let is_wide = schema.fields().len() > MAX_NARROW_COLUMN_COUNT;
     let properties = WriterProperties::builder()
         .set_compression(if is_wide {
@@ -134,8 +121,32 @@ fn create_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>, ParquetError
         .set_statistics_enabled(EnabledStatistics::Chunk);
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
-        .with_parquet_schema(SchemaDescriptor::new(Arc::new(root)));
+        .with_parquet_schema(SchemaDescriptor::new(root));
     ArrowWriter::try_new_with_options(Vec::new(), schema, options)
+}
+
+/// Gives the logical type to each UUID in `node`. A NUMERIC has the same physical type, and already has one.
+fn annotate_uuids(node: &TypePtr) -> Result<TypePtr, ParquetError> {
+    match &**node {
+        Type::GroupType { basic_info, fields } => {
+            let fields = fields.iter().map(annotate_uuids).try_collect()?;
+            Ok(Type::GroupType { basic_info: basic_info.clone(), fields }.into())
+        }
+        Type::PrimitiveType {
+            basic_info,
+            physical_type: PhysicalType::FIXED_LEN_BYTE_ARRAY,
+            type_length: 16,
+            ..
+        } if basic_info.logical_type_ref().is_none() => {
+            Type::primitive_type_builder(node.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY)
+                .with_repetition(basic_info.repetition())
+                .with_length(16)
+                .with_logical_type(Some(LogicalType::Uuid))
+                .build()
+                .map(Arc::new)
+        }
+        _ => Ok(node.clone()),
+    }
 }
 
 fn convert_error(error: ParquetError) -> SqlError {

@@ -17,7 +17,7 @@ impl QueryContext {
         let (query, zone) = (parser::parse_query(&text)?, self.settings.get_time_zone());
         let changed =
             add_offsets_to_literals(query, zone, |query| self.list_instant_literals(query))?;
-        Ok(changed.map_or(text, |query| query.to_string()))
+        changed.map_or(Ok(text), |query| syntax::format_node(&query, parser::parse_query))
     }
 
     /// Adds an offset to each TIMESTAMPTZ literal in the defaults and the constraints of `table`.
@@ -39,6 +39,7 @@ impl QueryContext {
                 )
             };
             if let Some(condition) = self.add_offsets_to_expression(condition, build_query)? {
+                let condition = format_expression(&condition)?;
                 *check = format!("CONSTRAINT {} CHECK {condition}", syntax::quote_name(&name));
             }
         }
@@ -52,7 +53,7 @@ impl QueryContext {
             && let Some(default) =
                 self.add_offsets_to_expression(parser::parse_expression(text)?, build_query)?
         {
-            *text = default.to_string();
+            *text = format_expression(&default)?;
         }
         Ok(())
     }
@@ -60,14 +61,20 @@ impl QueryContext {
     fn add_offsets_to_expression(
         &self,
         expression: ast::Expr,
-        build_query: impl FnOnce(ast::Expr) -> String,
+        build_query: impl FnOnce(String) -> String,
     ) -> SqlResult<Option<ast::Expr>> {
         add_offsets_to_literals(expression, self.settings.get_time_zone(), |expression| {
-            self.list_instant_literals(parser::parse_query(&build_query(expression))?)
+            self.list_instant_literals(parser::parse_query(&build_query(format_expression(
+                &expression,
+            )?))?)
         })
     }
 
     fn list_instant_literals(&self, query: Box<ast::Query>) -> SqlResult<HashSet<String>> {
         Ok(self.plan_query(&ast::Statement::Query(query), &[], Vec::new())?.instant_literals)
     }
+}
+
+fn format_expression(expression: &ast::Expr) -> SqlResult<String> {
+    syntax::format_node(expression, parser::parse_expression)
 }
