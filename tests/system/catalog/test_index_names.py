@@ -1,6 +1,5 @@
 """Generated names of indexes."""
 
-import pytest
 from support.cluster import fetch_value
 
 SALES_TABLE = """CREATE TABLE sales (store_id int, sale_id int, amount numeric(10, 2), pickup_store_id int,
@@ -25,7 +24,6 @@ def check_index_after_rotation(start_cluster, index_name):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the generated name is not checked")
 def test_unnamed_index_gets_a_free_name(start_cluster):
     check_index_after_rotation(start_cluster, "")
 

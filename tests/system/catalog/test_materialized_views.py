@@ -213,7 +213,6 @@ def test_dbt_builds_a_materialized_view_twice_and_replaces_it(start_cluster, dbt
     assert fetch_rows(analyst, query) == [("live",), ("rebuilt",)]
 
 
-@pytest.mark.xfail(strict=True, reason="only CREATE MATERIALIZED VIEW checks the functions")
 def test_replaced_inner_view_cannot_add_current_user(start_cluster):
     connection = start_cluster(node_count=1).connect()
     connection.execute("CREATE VIEW names AS SELECT 'fixed'::text AS name")

@@ -1,7 +1,6 @@
 """Replacing a function that a materialized view calls."""
 
 import psycopg
-import pytest
 from support.cluster import fetch_value
 
 
@@ -26,7 +25,6 @@ CREATE_REPORT = "CREATE MATERIALIZED VIEW report AS SELECT get_bound() AS bound"
 REPLACE_FUNCTION = "CREATE OR REPLACE FUNCTION get_bound() RETURNS timestamptz LANGUAGE sql STABLE AS $$SELECT now()$$"
 
 
-@pytest.mark.xfail(strict=True, reason="the views of a replaced function are not checked")
 def test_materialized_view_refuses_now_in_replaced_function(start_cluster):
     assert_materialized_view_refuses_now([CREATE_REPORT, REPLACE_FUNCTION], start_cluster)
 

@@ -258,7 +258,10 @@ impl Session {
         )])?;
         let table = self.find_target_table(&plan.table_name)?;
         self.require_ownership(&table)?;
-        let name = RelationName::new(&table.sql_name.schema, &plan.name);
+        let name = match &plan.name {
+            Some(name) => RelationName::new(&table.sql_name.schema, name),
+            None => self.choose_index_name(&table, &plan.column_names.join("_")),
+        };
         let name = self.check_full_name(&name).map(|()| name.to_string())?;
         let find_id = |name: &String| find_column_id(&table.schema, name);
         let columns = plan.column_names.iter().map(find_id).collect::<SqlResult<_>>()?;

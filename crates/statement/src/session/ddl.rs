@@ -61,6 +61,7 @@ impl Session {
             | DdlPlan::RefreshView(_) => self.get_catalog(),
             _ => self.get_transaction_catalog(),
         };
+        let earlier_catalog = self.snapshot.catalog.clone();
         // Only an error before the first change can restart the statement on a newer catalog.
         match plan {
             DdlPlan::CreateTable { name, definition, foreign_keys, if_not_exists, options } => {
@@ -94,6 +95,14 @@ impl Session {
             DdlPlan::CreateIndex(plan) => self.create_index(plan)?,
             DdlPlan::Reindex(target) => self.rebuild_indexes(target)?,
             DdlPlan::DropIndexes { names, if_exists } => self.drop_indexes(names, *if_exists)?,
+        }
+        if matches!(plan, DdlPlan::CreateView(view) if view.may_replace)
+            || matches!(
+                plan,
+                DdlPlan::Function(FunctionStatement::Create { may_replace: true, .. })
+            )
+        {
+            Box::pin(self.check_replacements(earlier_catalog)).await?;
         }
         Ok(Outcome::Completed(command.to_owned()))
     }

@@ -22,6 +22,22 @@ impl Session {
             .find_map(|name| Some((name_scope.catalog.find_indexed_table(&name)?.clone(), name)))
     }
 
+    /// Returns the first free name for an index of `table` on the joined `column_names`, as PostgreSQL does.
+    pub(super) fn choose_index_name(
+        &self,
+        table: &CatalogTable,
+        column_names: &str,
+    ) -> RelationName {
+        let (RelationName { schema, name }, catalog) = (&table.sql_name, &self.snapshot.catalog);
+        let suffixes = std::iter::once(String::new()).chain((1..).map(|number| number.to_string()));
+        let is_free =
+            |name: &str| catalog.find_relation(name).or(catalog.find_indexed_table(name)).is_none();
+        suffixes
+            .map(|suffix| RelationName::new(schema, format!("{name}_{column_names}_idx{suffix}")))
+            .find(|name| is_free(&name.to_string()))
+            .expect("a number is free")
+    }
+
     /// An index that is already built never differs from its segments, so this does nothing for it.
     pub(super) fn rebuild_indexes(&mut self, target: &ReindexTarget) -> SqlResult<()> {
         let catalog = self.snapshot.catalog.clone();

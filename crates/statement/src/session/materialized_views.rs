@@ -9,7 +9,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use itertools::Itertools;
-use rumordb_catalog::{CatalogTable, RelationKind};
+use rumordb_catalog::{Catalog, CatalogTable, RelationKind};
 use rumordb_sql::{convert_error, has_volatile_expression};
 use rumordb_types::{SqlError, SqlResult};
 
@@ -68,6 +68,34 @@ impl Session {
             self.add_notice(notice);
         }
         Ok(())
+    }
+
+    /// Fails if a materialized view uses a view or function that has replaced one of `earlier_catalog`, and
+    /// could not be created with it.
+    pub(super) async fn check_replacements(
+        &mut self,
+        earlier_catalog: Arc<Catalog>,
+    ) -> SqlResult<()> {
+        let context = self.build_query_context();
+        let check_views = move || {
+            let is_replacement = |used: &&Arc<CatalogTable>| {
+                let earlier = earlier_catalog.find_relation(&used.name);
+                earlier.is_some_and(|earlier| earlier.schema.id != used.schema.id)
+            };
+            let views = context.name_scope.catalog.list_tables();
+            for view in views.filter(|view| view.get_kind() == RelationKind::MaterializedView) {
+                let text = format!("SELECT * FROM {}", syntax::quote_relation_name(&view.sql_name));
+                let query = parser::parse_statement_of_query(&text)?;
+                if let Ok(bound) = context.plan_query(&query, &[], Vec::new())
+                    && let Some(used) = bound.relations.views.iter().find(is_replacement)
+                {
+                    let hint = format!("Materialized view \"{}\" uses {}.", view.name, used.name);
+                    check_definition(&bound).map_err(|error| error.with_hint(hint))?;
+                }
+            }
+            Ok(())
+        };
+        self.node.run_planning(check_views).await
     }
 
     pub(super) async fn refresh_view(&mut self, name: &TableName) -> SqlResult<()> {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rumordb_catalog::{
-    CATALOG_TABLE_ID, CatalogTable, IndexDefinition, NewRelation, Privilege, RelationName,
-    RetentionPolicy, TableDefinition,
+    CATALOG_TABLE_ID, CatalogTable, IndexDefinition, NewRelation, Privilege, RetentionPolicy,
+    TableDefinition,
 };
 use rumordb_transaction::TableUse;
 use rumordb_types::array::read_value;
@@ -109,11 +109,9 @@ impl Session {
             let indices =
                 index.columns.iter().filter_map(|&id| source.schema.find_column_by_id(id));
             let columns = indices.map(|index| &source.schema.columns[index].name).join("_");
-            let name = RelationName::new(&name.schema, format!("{}_{columns}_idx", name.name));
+            let name = self.choose_index_name(&table, &columns);
             self.check_full_name(&name)?;
-            if self.check_name_is_free(&name.to_string(), true)? {
-                self.copy_index(&source, index, &table, name.to_string())?;
-            }
+            self.copy_index(&source, index, &table, name.to_string())?;
         }
         // As in PostgreSQL, the comment on the table itself is not copied.
         self.copy_comments(&source, &table, |column| plan.has_comments && column.is_some())

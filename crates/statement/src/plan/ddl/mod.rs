@@ -95,7 +95,7 @@ pub struct DropPlan {
 
 /// A `CREATE INDEX` without `UNIQUE`.
 pub struct CreateIndexPlan {
-    pub name: String,
+    pub name: Option<String>,
     pub if_not_exists: bool,
     pub table_name: TableName,
     pub column_names: Vec<String>,
@@ -255,8 +255,8 @@ fn plan_index(statement: &ast::CreateIndex) -> SqlResult<DdlPlan> {
     let table_name = syntax::get_table_name(&statement.table_name)?;
     let column_names = table::list_key_names(&statement.columns)?;
     let name = match &statement.name {
-        Some(name) => syntax::get_table_name(name)?.name,
-        None => format!("{}_{}_idx", table_name.name, column_names.join("_")),
+        Some(name) => Some(syntax::get_table_name(name)?.name),
+        None => None,
     };
     let if_not_exists = statement.if_not_exists;
     Ok(DdlPlan::CreateIndex(CreateIndexPlan { name, if_not_exists, table_name, column_names }))
