@@ -79,6 +79,7 @@ impl TableChanges {
                 )
                 || record.entry.is_rename_annotation()
                 || record.entry.is_identity_annotation()
+                || record.entry.find_built_index().is_some()
                 || record.entry.find_staging_step().is_some()
                 || record.entry.find_copy_source().is_some()
                 || superseded.contains(&table) && !record.entry.is_drop()
@@ -109,7 +110,6 @@ impl TableChanges {
                 | Entry::CreateView { .. }
                 | Entry::AlterTable { alteration: Alteration::SetComment(..), .. }
                 | Entry::SetIndex { .. } => Some(OptionalKind::Relation),
-                _ if entry.find_built_index().is_some() => Some(OptionalKind::Relation),
                 _ => dropped.contains(&table).then_some(OptionalKind::Relation),
             };
             let is_omitted = |&kind: &OptionalKind| {

@@ -26,7 +26,6 @@ def check_view_keeps_its_result(start_cluster, statement, query):
 HEALTH_VIEW = "CREATE VIEW health (node, region, state, host, port, version, is_up) AS SELECT {}, state = 'up' FROM system.nodes"
 
 
-@pytest.mark.xfail(strict=True, reason="the wildcard is expanded by position")
 def test_view_with_a_wildcard_keeps_its_columns_after_an_upgrade(start_cluster):
     check_view_keeps_its_result(
         start_cluster, HEALTH_VIEW.format("*"), "SELECT node, is_up FROM health"
@@ -36,6 +35,19 @@ def test_view_with_a_wildcard_keeps_its_columns_after_an_upgrade(start_cluster):
 def test_view_with_a_wildcard_keeps_its_columns_after_an_upgrade_control(start_cluster):
     statement = HEALTH_VIEW.format("node, region, state, host, port, protocol_version")
     check_view_keeps_its_result(start_cluster, statement, "SELECT node, is_up FROM health")
+
+
+@pytest.mark.parametrize("options", ["", "WITH (security_invoker = true)"])
+def test_join_of_system_tables_in_a_view_keeps_its_columns_after_an_upgrade(start_cluster, options):
+    query = "SELECT * FROM system.nodes JOIN system.layout USING (node, region)"
+    statement = f"CREATE VIEW members {options} AS {query}"
+    check_view_keeps_its_result(start_cluster, statement, "SELECT node, role, phase FROM members")
+
+
+def test_new_view_with_a_wildcard_has_all_columns(unprepared_connection):
+    unprepared_connection.execute("CREATE VIEW health AS SELECT *, 7 AS code FROM system.nodes")
+    query = "SELECT DISTINCT blocks_purge, code FROM health"
+    assert fetch_rows(unprepared_connection, query) == [(False, 7)]
 
 
 def check_token_opens_at_an_earlier_node(start_cluster, statement):
@@ -65,7 +77,6 @@ def check_token_opens_at_an_earlier_node(start_cluster, statement):
     earlier_till.execute("INSERT INTO sales VALUES (2, 17)")
 
 
-@pytest.mark.xfail(strict=True, reason="the token names a new kind of origin")
 def test_token_opens_at_an_earlier_node_after_another_client_creates_an_index(start_cluster):
     check_token_opens_at_an_earlier_node(
         start_cluster, "CREATE INDEX sales_by_key ON sales (sale_id)"

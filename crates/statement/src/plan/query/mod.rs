@@ -3,6 +3,7 @@
 //! Besides the stored and the system tables, a query that this crate composes can name *inputs*,
 //! which are batches of the statement.
 
+mod added_columns;
 mod changes;
 mod definitions;
 mod depth;

@@ -18,6 +18,7 @@ use rumordb_sql::{
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
 use super::QueryContext;
+use super::added_columns::{hide_added_columns, may_show_added_columns};
 use super::functions::FunctionScope;
 use super::table_references::{set_table_name, visit_table_references};
 use crate::limits::{MAX_VIEW_BYTES, MAX_VIEW_DEPTH, check_complexity};
@@ -353,6 +354,24 @@ impl ViewExpander<'_> {
         reader: &Principal,
     ) -> SqlResult<Box<ast::Query>> {
         self.enter_definition(relation, &view.query.text)?;
+        let mut query = self.resolve_definition(view, reader, false)?;
+        let column_count = Some(relation.definition.columns.len());
+        if may_show_added_columns(&view.query.text) && self.count_columns(&query) != column_count {
+            let earlier_query = self.resolve_definition(view, reader, true)?;
+            if self.count_columns(&earlier_query) == column_count {
+                query = earlier_query;
+            }
+        }
+        self.open_views.pop();
+        Ok(query)
+    }
+
+    fn resolve_definition(
+        &mut self,
+        view: &CatalogView,
+        reader: &Principal,
+        hides_added_columns: bool,
+    ) -> SqlResult<Box<ast::Query>> {
         let mut query = parser::parse_query(&view.query.text)?;
         self.resolve_calls(&mut *query, Some(view))?;
         let catalog = &self.context.name_scope.catalog;
@@ -360,12 +379,12 @@ impl ViewExpander<'_> {
             let full_name = format_dependency_name(&name);
             let Some(known_names) = view.query.dependencies.get(&full_name) else {
                 self.record_system_read(&name, reader);
-                return resolve_builtin_table(
-                    factor,
-                    &name,
-                    &[],
-                    self.context.name_scope.builtin_catalog,
-                );
+                resolve_builtin_table(factor, &name, &[], self.context.name_scope.builtin_catalog)?;
+                return if hides_added_columns {
+                    hide_added_columns(factor, &name)
+                } else {
+                    Ok(())
+                };
             };
             let source = view.find_source(&full_name);
             let table =
@@ -388,7 +407,6 @@ impl ViewExpander<'_> {
                 .collect();
             self.resolve_relation(factor, &name, table, Some(columns), reader)
         })?;
-        self.open_views.pop();
         Ok(query)
     }
 }
