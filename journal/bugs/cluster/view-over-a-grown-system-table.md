@@ -6,8 +6,8 @@
 
 **Cause.** A view records no columns of a built-in table, and its names are assigned by position.
 
-**Fix.** If a view's query no longer has the view's number of columns, and has it with the tables of 0.2.0, it is read with those (`added_columns.rs`). Recording the columns would not help the views that exist. A release that adds a column to a built-in table must extend that list.
+**Fix.** If a view's query no longer has the view's number of columns, and has it with the tables of 0.2.0, it is read with those (`added_columns.rs`). The first attempt counted the columns outside the subquery that applies a column list, which are always equal. Recording the columns would not help the views that exist. A release that adds a column to a built-in table must extend that list.
 
-**Cost.** Such a view with a wildcard is bound once or twice more. A shift that an inner column list hides is not detected.
+**Cost.** Such a view with a wildcard is bound once or twice more. A shift that the column list of a subquery hides is not detected.
 
 **Tests.** `test_view_with_a_wildcard_keeps_its_columns_after_an_upgrade`, `test_join_of_system_tables_in_a_view_keeps_its_columns_after_an_upgrade`.

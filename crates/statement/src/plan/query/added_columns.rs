@@ -43,6 +43,14 @@ pub(super) fn hide_added_columns(factor: &mut TableFactor, name: &TableName) -> 
 impl ViewExpander<'_> {
     /// Returns the number of columns of the expanded `query`, unless it is invalid.
     pub(super) fn count_columns(&self, query: &ast::Query) -> Option<usize> {
+        // The column list of a view hides the other columns: see `rename_query_columns`.
+        if let Some([from]) = query.body.as_select().map(|select| &select.from[..])
+            && let TableFactor::Derived { subquery, alias: Some(alias), .. } = &from.relation
+            && alias.name.value == "renamed"
+            && from.joins.is_empty()
+        {
+            return self.count_columns(subquery);
+        }
         let resolver = Resolver::new(self.context, &self.relations, Vec::new());
         let query = ast::Statement::Query(query.clone().into());
         Some(rumordb_sql::plan_query(&self.context.state, query, &resolver).ok()?.columns.len())
