@@ -35,7 +35,7 @@ def drive_and_verify(cluster, record_path, inject_fault, query_timeout_seconds):
         "drive",
         *("--cluster", cluster.directory / "cluster.json", "--record", record_path),
         *("--seconds", RUN_SECONDS, "--query-timeout-seconds", query_timeout_seconds),
-        *("--rows-per-second", 200, "--connections", 6, "--probes-per-second", 0),
+        *("--rows-per-second", 200, "--connections", 6, "--probes-per-second", 5),
         *("--price-updates-per-second", 20, "--returns-per-second", 10),
     )
     connection = cluster.connect()
@@ -46,7 +46,7 @@ def drive_and_verify(cluster, record_path, inject_fault, query_timeout_seconds):
             wait_until(lambda: fetch_value(connection, query) > last_sale_id, 60)
             time.sleep(3)
             inject_fault()
-            output, _ = driver.communicate(timeout=RUN_SECONDS + 2 * query_timeout_seconds + 30)
+            output, _ = driver.communicate(timeout=RUN_SECONDS + 2 * query_timeout_seconds + 90)
         finally:
             driver.kill()
     verdict = subprocess.run(
@@ -63,6 +63,17 @@ def test_driver_continues_at_other_nodes_after_a_kill(loaded_cluster, tmp_path):
     )
     assert report["failed_write_count"] == verdict["wrong_count"] == 0, verdict
     assert verdict["exact_count"] >= RUN_SECONDS // 2, verdict
+
+
+def test_driver_ends_after_a_heal(loaded_cluster, tmp_path):
+    def partition_and_heal():
+        loaded_cluster.partition_nodes(1)
+        time.sleep(8)
+        loaded_cluster.heal_partition()
+
+    report, verdict = drive_and_verify(loaded_cluster, tmp_path / "record", partition_and_heal, 60)
+    assert report["failed_write_count"] == verdict["wrong_count"] == 0, verdict
+    assert verdict["exact_count"] >= RUN_SECONDS // 4, verdict
 
 
 def test_driver_ends_with_its_record_after_all_nodes_are_killed(loaded_cluster, tmp_path):
