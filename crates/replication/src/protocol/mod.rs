@@ -29,6 +29,7 @@
 
 mod anti_entropy;
 mod bases;
+mod bulk_window;
 mod chains;
 mod checkpoint;
 mod clients;
@@ -93,6 +94,7 @@ use rumordb_types::{CommitId, HybridTimestamp, OriginId};
 
 use self::anti_entropy::AntiEntropy;
 pub use self::bases::{Bases, CompactCut};
+use self::bulk_window::BulkWindow;
 use self::chains::Chains;
 pub use self::checkpoint::Checkpoint;
 use self::checkpoint::{Checkpointer, CurrentState};
@@ -144,6 +146,7 @@ use crate::batch::Batch;
 pub struct Protocol {
     context: Context,
     writers: [Writer; 2],
+    bulk_window: BulkWindow,
     last_timestamp: HybridTimestamp,
     /// The weight of other nodes' batches that waits for the log of each lane.
     mirror_queue_weights: [u64; 2],
@@ -229,6 +232,7 @@ impl Protocol {
         };
         let mut protocol = Self {
             writers,
+            bulk_window: BulkWindow::default(),
             last_timestamp,
             mirror_queue_weights: [0; 2],
             holders: recovered.origins.into_iter().map(build_holder).collect(),
@@ -337,6 +341,9 @@ impl Protocol {
                 self.clients.table.add_batch(&batch, self.context.now);
                 acknowledge_batch(&mut self.context, &batch, requests);
                 self.hold_batch(&batch);
+                if lane == Lane::Bulk {
+                    self.bulk_window.add_batch(&batch);
+                }
                 let stable = &self.view.get_stable_cut().vector;
                 self.partial_frontiers.add_batch(&batch, |commits| stable.covers(commits));
             }
@@ -361,10 +368,13 @@ impl Protocol {
         stall_starts.extend(self.partial_frontiers.stall_start);
         self.gossiper.set_stall_start(&mut self.context, stall_starts.into_iter().min());
         self.gossiper.advance_reports(&mut self.context);
+        let has_bulk_window =
+            self.bulk_window.advance_window(&mut self.context, &self.checkpointer.release);
         for lane in Lane::ALL {
             self.writers[lane as usize].replace_abandoned_origins(&mut self.context, &self.view);
             if self.writers[lane as usize].can_start_batch()
                 && self.context.clocks.is_started()
+                && (lane == Lane::Live || has_bulk_window)
                 && self.compute_unpushed_weight(lane) < lane.get_window_size()
             {
                 self.writers[lane as usize].start_batches(

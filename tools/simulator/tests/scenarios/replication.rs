@@ -312,6 +312,34 @@ fn a_sale_does_not_wait_behind_a_load() {
 }
 
 #[test]
+fn a_load_waits_for_a_second_replica_unless_none_is_up() {
+    const COMMIT_COUNT: usize = 36;
+    for are_replicas_up in [true, false] {
+        let (mut cluster, mut history) = start_cluster(6, 3);
+        cluster.run_for(SECOND);
+        for node in [NodeId(4), NodeId(5)] {
+            match are_replicas_up {
+                true => cluster.get_node(node).disk_delay = 100 * SECOND,
+                false => cluster.crash_node(node),
+            }
+        }
+        for _ in 0..COMMIT_COUNT {
+            history.start_write(&mut cluster, FIRST, &Cut::default(), Shape(8, 1_000_000));
+        }
+        // The pushes to the slow set have timed out by then, so their window holds no commit back.
+        cluster.run_for(30 * SECOND);
+        history.collect_outcomes(&mut cluster);
+        assert!(history.list_receipts().count() >= 24, "the window holds 192 MiB");
+        assert_eq!(history.list_receipts().count() < COMMIT_COUNT, are_replicas_up);
+        let token = history.execute_write(&mut cluster, FIRST, &Cut::default());
+        assert!(token.is_ok(), "a small commit does not wait");
+        cluster.run_for(40 * SECOND);
+        history.collect_outcomes(&mut cluster);
+        assert_eq!(history.list_receipts().count(), COMMIT_COUNT + 1);
+    }
+}
+
+#[test]
 fn a_load_is_pushed_again_soon_after_its_replicas_restart() {
     let (mut cluster, mut history) = start_cluster(6, 3);
     cluster.worker_delays.insert((Lane::Bulk, Role::Apply), SECOND / 2);
