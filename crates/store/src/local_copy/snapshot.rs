@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rumordb_catalog::Catalog;
+use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_replication::Replication;
 use rumordb_transaction::{build_replacement_error, measure_operations};
 use rumordb_types::{Cut, Mutation, MutationBody, Operation, SqlResult, TableSchema};
@@ -22,6 +22,11 @@ pub struct CopySnapshot {
 }
 
 impl CopySnapshot {
+    /// Returns whether `table` exists at the cut. A reload replaces all local tables.
+    pub fn has_table(&self, table: &CatalogTable) -> bool {
+        self.catalog.find_relation_by_privilege_id(table.privilege_id).is_some()
+    }
+
     /// Returns what the edits among `mutations` have read, and `mutations`. Fails with SQLSTATE 54000 if the
     /// local copy could not apply one of them.
     pub async fn resolve_read_position(

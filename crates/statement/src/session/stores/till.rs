@@ -18,6 +18,7 @@ use crate::plan::query::BoundQuery;
 use crate::plan::{ConflictAction, PlanKind};
 use crate::session::Session;
 use crate::session::cut::ReadKind;
+use crate::session::snapshot::build_outdated_plan_error;
 use crate::system::SystemTable;
 use crate::values::Row;
 
@@ -101,6 +102,10 @@ impl Session {
             self.pin_cuts();
             match store.choose_read_cut().await {
                 Ok(snapshot) => {
+                    // A reload can have replaced the tables while the statement has waited for the copy.
+                    if let Some(table) = tables.iter().find(|table| !snapshot.has_table(table)) {
+                        return Err(build_outdated_plan_error(&table.name));
+                    }
                     (self.transaction.cut, self.scope.catalog_at_cut) = (None, None);
                     self.record_read(snapshot.cut.clone(), Vec::new(), Default::default());
                     self.scope.store.snapshot = Some(snapshot);
