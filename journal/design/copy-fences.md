@@ -26,3 +26,20 @@ The copy checks once before its fence, so that the copy of a busy table fails wi
 fence may have expired. So a copy has two checks as before.
 
 A network partition refuses no write: the fence ends, and the write is listed. So is DDL that the copy undoes.
+
+## Cost
+
+Measured on three local nodes of 384 MiB, with a build of low optimization, on 32 cores with a load average above 200. The same commit ran with and without guards and fences,
+alternately. Each figure is the median of one run.
+
+| statement | without, ms | with, ms |
+| --- | --- | --- |
+| an `INSERT` of one row | 2.9, 2.1, 3.6 | 2.4, 2.6, 3.0 |
+| a copying `ALTER TABLE` of 500 rows | 68, 72, 70 | 71, 72, 70 |
+| an `UPDATE` that copies 70,000 rows of 1 KiB | 593, 869, 719 | 1,157, 934, 592 |
+
+The differences are within the noise of that machine, which is large for the last row. A write sends no further message, and a copy makes two more round trips to all nodes.
+
+## Search
+
+`tests/system/writes/test_copy_interleavings.py` has 7,680 connected cases. 110 random ones passed with both sizes, 505 with few rows, and 120 across a network partition. The others were not run.

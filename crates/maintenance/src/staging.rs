@@ -22,6 +22,7 @@ use rumordb_types::{CommitId, Cut, SqlResult, TableId};
 use crate::Maintenance;
 use crate::expiry::{compute_round_interval, is_first_node};
 use crate::purge::{PurgeJob, Urgency, run_purge_jobs};
+use crate::remote::has_full_disk;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 const REMOVED_NODE_DELAY: Duration = Duration::from_secs(24 * 3600);
@@ -118,7 +119,11 @@ async fn sweep_abandoned_generations(maintenance: &Maintenance) -> SqlResult<()>
         }
     }
     if is_first {
-        orphans.extend(list_removed_node_sweeps(replication, REMOVED_NODE_DELAY));
+        let mut jobs = list_removed_node_sweeps(replication, REMOVED_NODE_DELAY);
+        if !jobs.is_empty() && !has_full_disk(replication).await {
+            jobs.retain(|job| job.urgency != Urgency::Optional);
+        }
+        orphans.extend(jobs);
     }
     if !aborted.is_empty() {
         commit_sweep(replication, aborted, cut).await?;

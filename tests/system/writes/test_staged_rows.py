@@ -1,6 +1,7 @@
 """A large write has the rows and conflicts of the same small write."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
@@ -17,8 +18,7 @@ from support.large_writes import (
     start_clients,
 )
 from support.lost_nodes import remove_dead_nodes
-from support.network_faults import heal_cluster, partition_cluster, write_backlog
-from support.node_states import wait_for_down_nodes
+from support.network_faults import heal_cluster, partition_cluster
 
 
 def check_reload_beside_archival(start_cluster, row_count):
@@ -299,17 +299,15 @@ def test_append_to_an_equal_table_fails_after_a_staged_first_load(start_cluster)
 
 
 def test_large_write_waits_for_a_replica_that_reconciles(start_cluster):
-    cluster, loader, _, _ = start_clients(start_cluster)
-    run_until_visible(loader, "CREATE TABLE backlog (id int PRIMARY KEY, payload bytea)")
-    cluster.partition_nodes(0)
-    wait_for_down_nodes(loader, 2)
-    write_backlog(cluster, 0, 128)
-    cluster.heal_partition()
-    wait_for_down_nodes(loader, 0)
-    statement = (
-        f"CREATE TABLE sales AS SELECT {NOTE} FROM generate_series(1, {2 * LARGE_ROW_COUNT}) id"
-    )
-    assert loader.execute(statement).rowcount == 2 * LARGE_ROW_COUNT
+    cluster, loader, observer, _ = start_clients(start_cluster)
+    partition_cluster(cluster, [0], loader, observer)
+    row_count = 2 * LARGE_ROW_COUNT
+    statement = f"CREATE TABLE sales AS SELECT {NOTE} FROM generate_series(1, {row_count}) id"
+    with ThreadPoolExecutor() as pool:
+        result = pool.submit(loader.execute, statement)
+        time.sleep(0.5)  # The statement starts while the replicas count as down.
+        cluster.heal_partition()
+        assert result.result().rowcount == row_count
 
 
 def commit_at_a_dead_node(start_cluster):
@@ -331,6 +329,8 @@ def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, stateme
     cluster, observer = commit_at_a_dead_node(start_cluster)
     time.sleep(10)  # Several rounds of sweeps.
     observer.execute(statement)
+    query = "SELECT sum(row_count) FROM system.stored_replicas"
+    assert fetch_value(observer, query) >= 3 * LARGE_ROW_COUNT, "the staged rows are swept"
     cluster.heal_partition()
     wait_until(lambda: fetch_value(observer, "SELECT to_regclass('sales') IS NOT NULL"), 90)
     assert count_visible_rows(observer, "sales") == LARGE_ROW_COUNT
