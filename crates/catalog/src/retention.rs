@@ -70,6 +70,14 @@ impl RetentionPeriod {
 }
 
 impl CatalogTable {
+    /// Returns whether a column other than that of its policy can have been a retention column.
+    pub fn has_other_time_column(&self) -> bool {
+        self.schema.columns.iter().enumerate().any(|(index, column)| {
+            self.retention.is_none_or(|policy| policy.column != column.id)
+                && (can_be_retention_column(column) || self.is_column_dropped(index))
+        })
+    }
+
     /// Returns the column of the retention policy.
     pub fn find_retention_column(&self) -> Option<&ColumnDefinition> {
         Some(&self.schema.columns[self.schema.find_column_by_id(self.retention?.column)?])

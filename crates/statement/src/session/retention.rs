@@ -107,7 +107,7 @@ impl Session {
             }
         }
         for table in final_catalog.list_tables() {
-            if changed_ids.contains(&table.get_original_id()) {
+            if changed_ids.contains(&table.get_original_id()) && table.has_other_time_column() {
                 let cut = self.node.replication.get_view().get_readable_cut().clone();
                 self.join_token(&cut);
                 mutations.extend(storage.build_column_change(table, &self.token.vector));

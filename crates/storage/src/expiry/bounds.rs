@@ -3,7 +3,7 @@
 //! A bound applies to all writes, until the policy changes to another column. That commit stores a
 //! *column change*: an entry without a bound. It *closes* the expiries of other columns that have not
 //! seen it. Their bound then applies only to the times written by commits that they or the change have seen.
-//! Each statement that sets a policy stores one, because it cannot know the concurrent expiries. If an
+//! Each statement that sets a policy of a table with several time columns stores one, because it cannot know the concurrent expiries. If an
 //! expiry of another column is open nevertheless, the next round of expiries closes it.
 //!
 //! Expiries belong to one generation, so the commit of a table copy repeats the bounds for the new one.
