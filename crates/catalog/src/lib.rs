@@ -77,7 +77,7 @@ pub use retention::{RetentionPeriod, RetentionPolicy, list_tables_with_new_polic
 pub use role_attributes::{AttributeChange, RoleAttribute, RoleAttributes};
 pub use schemas::{STORE_SCHEMA, SchemaId, TEMPORARY_SCHEMA_PREFIX};
 pub use staging::{
-    StagedChunk, build_staging_declaration, extend_read_cuts, list_adopted_generations,
+    StagedChunk, StagedTable, build_staging_declaration, extend_read_cuts, list_adopted_generations,
 };
 pub use table::{CatalogTable, is_placeholder};
 pub use table_changes::TableChanges;

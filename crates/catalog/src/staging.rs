@@ -32,9 +32,14 @@ impl MetadataField for StagingStep {
     const TAG: MetadataTag = MetadataTag::StagingStep;
 }
 
-/// The id with which the table of a declared generation was created. Earlier releases omit it.
-#[derive(Serialize, Deserialize)]
-struct StagedTable(TableId);
+/// The table of a declared generation. Earlier releases omit it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StagedTable {
+    /// The id with which it was created.
+    pub id: TableId,
+    /// Whether the rows are a copy of it, whose commit fails after any change of its columns.
+    pub is_copy: bool,
+}
 
 impl MetadataField for StagedTable {
     const TAG: MetadataTag = MetadataTag::StagedTable;
@@ -43,7 +48,7 @@ impl MetadataField for StagedTable {
 /// The history of one staged generation.
 #[derive(Clone, Debug)]
 pub(super) struct Staging {
-    table: Option<TableId>,
+    table: Option<StagedTable>,
     declaration: CommitId,
     /// The declaration with its dependencies, which include no chunk.
     cut: Cut,
@@ -90,12 +95,12 @@ impl Entry {
     }
 }
 
-/// Returns the write that declares the staged `generation` of the table that was created with the id
-/// `table`. The commits of its rows must depend on it.
-pub fn build_staging_declaration(generation: TableId, table: Option<TableId>) -> Mutation {
+/// Returns the write that declares the staged `generation` of `table`.
+/// The commits of its rows must depend on it.
+pub fn build_staging_declaration(generation: TableId, table: Option<StagedTable>) -> Mutation {
     let mut entry = StagingStep::Declare(generation).build_entry();
     if let (Entry::Annotation { metadata, .. }, Some(table)) = (&mut entry, table) {
-        metadata.insert_field(&StagedTable(table));
+        metadata.insert_field(&table);
     }
     entry.build_mutation()
 }
@@ -173,9 +178,12 @@ impl Catalog {
         self.stagings.get(&generation).inspect(|staging| staging.exclude_rows(cut));
     }
 
-    /// Does that for the read cuts of the removals in `mutation`, a statement of the transaction with this catalog.
+    /// Does that for the read cuts of the removals in `mutation`, which belongs to the transaction with this catalog.
     pub fn exclude_staged_rows_from_removals(&self, mutation: &mut Mutation) -> SqlResult<()> {
         let mut entries: Vec<_> = Entry::parse_mutation(mutation).try_collect()?;
+        if entries.is_empty() {
+            return Ok(());
+        }
         for entry in &mut entries {
             let Some(mut cut) = entry.get_read_cut().cloned() else { continue };
             let table = entry.get_table_id();
@@ -186,8 +194,10 @@ impl Catalog {
             if matches!(entry, Entry::DropColumn { .. }) {
                 let pending =
                     self.staged_generations.keys().filter(|&&id| !self.is_purged_or_swept(id));
-                (pending.map(|id| &self.stagings[id]).filter(|found| found.table == Some(table)))
-                    .for_each(|staging| staging.exclude_rows(&mut cut));
+                (pending.map(|id| &self.stagings[id]).filter(|found| {
+                    found.table == Some(StagedTable { id: table, is_copy: false })
+                }))
+                .for_each(|staging| staging.exclude_rows(&mut cut));
             }
             entry.set_read_cut(Some(&cut));
         }
@@ -207,7 +217,7 @@ impl Catalog {
                 else {
                     return;
                 };
-                let table = metadata.get_field().map(|StagedTable(table)| table);
+                let table = metadata.get_field();
                 let cut = commit.cut.clone();
                 let staging = Staging { table, declaration, cut, adoption: None };
                 self.stagings.insert(generation, staging.into());

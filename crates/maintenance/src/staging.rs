@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rumordb_catalog::{CatalogTable, build_staging_declaration, build_sweep};
+use rumordb_catalog::{StagedTable, build_staging_declaration, build_sweep};
 use rumordb_replication::service::convert_join_error;
 use rumordb_replication::{CommitRequest, Replication};
 use rumordb_types::{CommitId, Cut, SqlResult, TableId};
@@ -65,14 +65,13 @@ impl Maintenance {
     /// Declares the staged `generation` of `table`. Returns its lease, and the token for the commits of its rows.
     pub async fn stage_generation(
         self: &Arc<Self>,
-        table: &CatalogTable,
+        table: StagedTable,
         generation: TableId,
     ) -> SqlResult<(StagingLease, Cut)> {
         self.staging_states.0.lock().insert(generation, StagingState::Leased);
         let lease = StagingLease { maintenance: self.clone(), generation, may_be_adopted: false };
         let is_upgraded = self.replication.get_network().is_version_common(9);
-        let table_id = is_upgraded.then(|| table.get_original_id());
-        let mutations = vec![build_staging_declaration(generation, table_id)];
+        let mutations = vec![build_staging_declaration(generation, is_upgraded.then_some(table))];
         // A statement that cannot read the rows still counts as having seen these dependencies.
         let token = self.replication.get_stable_cut();
         let request = CommitRequest { token, mutations, ..CommitRequest::default() };

@@ -6,7 +6,9 @@
 
 **Cause.** A commit compares the selected value with the current one in the generation that it writes. At the cut of the query, a copy is empty or already has the new value. And the rows of a transaction's own copy have no other writers.
 
-**Fix.** The comparison reads the selected value from the source of the copy. A statement that overwrites values in its transaction's own copy fails with `40001` if the source was written since the connection's oldest query with rows of it, and the connection then forgets those queries.
+**Fix.** The comparison reads the selected value from the source of the copy. A statement that overwrites values in its transaction's own copy fails with `40001` if another connection has written the source since this one's oldest query with rows of it.
+
+**What failed.** An independent test (by a model) broke the first version in four ways, which `tests/system/writes/test_reads_across_copies.py` shows. It forgot the queries after the error, which hid the next lost update. It refused a connection because of its own writes. It looked only at the last generation. And the rows of a connection's own copy counted as its writes, and the copy's query as its read.
 
 **Cost.** That error is per table and not per row, because a session remembers only the hashes of the keys. It precedes the work of the copy, and a repetition succeeds.
 

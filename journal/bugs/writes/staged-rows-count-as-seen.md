@@ -10,6 +10,8 @@
 
 **Rejected.** Replacing the chunk by its adoption in each comparison of the replay would have changed every rule and the key summaries. An empty read cut would have skipped the recycle bin.
 
-**Cost.** A `DROP COLUMN` during another session's large write to the table also lists the values that were written since that write began.
+**What failed.** The first version lowered the cut of a `DROP COLUMN` for each pending generation, so a rolled-back `UPDATE` caused false conflicts (`test_abandoned_staging.py`). A pending copy fails after a `DROP COLUMN` anyway, so it no longer counts, and the cut is lowered again at the commit.
+
+**Cost.** A `DROP COLUMN` during another session's `TRUNCATE` and staged reload also lists the values that were written since that began.
 
 **Test.** `test_truncate_lists_the_staged_rows_that_its_transaction_could_not_read`, `test_drop_column_lists_the_values_of_a_concurrent_staged_load` and `test_lost_update_of_a_large_write_is_listed` in `tests/system/writes/test_staged_rows.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** They stay for a day, like those of the recycle bin. A `VACUUM` or a full disk discards them earlier.
 
+**What failed.** The first version marked the sweep as optional, which only another caller honors. Its test passed anyway, because swept rows stay readable for a minute. It now counts the stored rows.
+
 **What remains.** A node that returns after that still adopts an empty generation. Keeping the rows for good would break the time bound of an erasure. Ignoring the adoption would need a replay that depends on a later sweep.
 
 **Test.** `test_large_write_of_a_returned_dead_node_has_its_rows` in `tests/system/writes/test_staged_rows.py`. Its case with `VACUUM` is an expected failure.

@@ -10,14 +10,13 @@ use std::time::{Duration, Instant};
 use rumordb_catalog::{Catalog, CatalogTable, ChangedIds, list_adopted_generations};
 use rumordb_maintenance::{Fence, WriteGuard, wait_for_acknowledged_commits};
 use rumordb_replication::{NodeState, ReadCut};
-use rumordb_storage::{WriteFilter, WriteSummary, is_internal_table};
+use rumordb_storage::is_internal_table;
 use rumordb_transaction::build_replacement_error;
-use rumordb_types::{CommitId, HybridTimestamp, Mutation, SqlError, SqlResult, SqlState, TableId};
+use rumordb_types::{CommitId, Mutation, SqlResult, TableId};
 
+use super::Session;
 use super::rewrite::{CopyStep, RewrittenTable, build_outage_error, build_use_error};
 use super::snapshot::build_outdated_plan_error;
-use super::{Session, find_write_target};
-use crate::plan::{ConflictAction, PlanKind};
 
 /// How long a write waits until a cut can include a copy, while all nodes are up and otherwise.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -171,60 +170,9 @@ impl Session {
         lost.map_or(Ok(()), |mutation| Err(build_replacement_error(&mutation.schema.name)))
     }
 
-    /// Does what [`Self::check_earlier_reads`] does for `plan`, if that follows a copy of its table.
-    pub(super) async fn check_write_to_copy(&mut self, plan: &PlanKind) -> SqlResult<()> {
-        let Some((table, _)) = find_write_target(plan) else { return Ok(()) };
-        let mut tables = std::mem::take(&mut self.scope.copies.rewritten_tables);
-        let rewritten =
-            tables.iter_mut().find(|found| found.table.privilege_id == table.privilege_id);
-        let result = match rewritten {
-            Some(rewritten) => {
-                self.check_earlier_reads(rewritten, std::slice::from_ref(plan)).await
-            }
-            None => Ok(()),
-        };
-        self.scope.copies.rewritten_tables = tables;
-        result
-    }
-
-    /// Fails if `actions` overwrite values in the copy `rewritten`, and its source was written after an earlier
-    /// transaction of the client has read rows of it. A copy has no writers, so it cannot list a lost update.
-    pub(super) async fn check_earlier_reads(
-        &mut self,
-        rewritten: &mut RewrittenTable,
-        actions: &[PlanKind],
-    ) -> SqlResult<()> {
-        let generation = rewritten.table.schema.id;
-        if rewritten.has_checked_reads || !actions.iter().any(may_lose_update) {
-            return Ok(());
-        }
-        if let Some(excluded_commits) = self.read_set.find_oldest_cut(generation)
-            && let Some(cut) = self.transaction.cut.clone()
-            && !excluded_commits.covers(&cut.vector)
-        {
-            let filter =
-                WriteFilter { generation, excluded_commits, min_timestamp: HybridTimestamp(0) };
-            if self.summarize_writes(&filter, &cut).await == WriteSummary::Written {
-                self.read_set.clear_table_reads(generation);
-                let message = format!(
-                    "could not serialize access to table \"{}\": it was written after this connection \
-                     has read rows of it, and a copy cannot list the values that it overwrites",
-                    rewritten.table.name
-                );
-                return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(
-                    "Repeat the transaction, and any query that its values depend on.",
-                ));
-            }
-        }
-        rewritten.has_checked_reads = true;
-        Ok(())
-    }
-
     /// Ends the `fence` of the `copies` of the transaction that has just committed.
     pub(super) async fn finish_copies(&mut self, copies: &CopyScope, fence: Option<Fence>) {
-        for rewritten in copies.rewritten_tables.iter().filter(|found| found.has_checked_reads) {
-            self.read_set.clear_table_reads(rewritten.table.schema.id);
-        }
+        self.carry_reads_to_copies(copies).await;
         if !fence.is_some_and(Fence::record_commit) {
             self.report_racing_writes(&copies.rewritten_tables).await;
         }
@@ -265,15 +213,5 @@ impl Session {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         true
-    }
-}
-
-/// Returns whether `plan` replaces stored values by others that its client may have computed from them.
-fn may_lose_update(plan: &PlanKind) -> bool {
-    match plan {
-        PlanKind::Modify(modify) => !modify.recomputes_values(),
-        PlanKind::Merge(merge) => merge.actions.iter().any(may_lose_update),
-        PlanKind::Insert(insert) => matches!(insert.on_conflict, Some(ConflictAction::DoUpdate(_))),
-        _ => false,
     }
 }

@@ -13,6 +13,7 @@ mod check;
 mod conflict_deletion;
 mod control;
 mod copy_races;
+mod copy_reads;
 mod copy_update;
 mod current_role;
 mod cursor;
@@ -132,6 +133,7 @@ pub struct Session {
     token_catalog: TokenCatalog,
     missing_ddl: MissingDdl,
     ddl_history: DdlHistory,
+    known_writes: copy_reads::KnownWrites,
     client_writes: ClientWriteState,
     catalog_sync: CatalogSyncState,
     snapshot: Snapshot,
@@ -188,6 +190,7 @@ impl Session {
             token_catalog: TokenCatalog::default(),
             missing_ddl: MissingDdl::default(),
             ddl_history: DdlHistory::default(),
+            known_writes: Default::default(),
             client_writes: ClientWriteState::default(),
             catalog_sync: CatalogSyncState::default(),
             snapshot: Snapshot::default(),

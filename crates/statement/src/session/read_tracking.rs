@@ -66,8 +66,7 @@ impl Session {
         });
         self.read_set.start_statement(&self.transaction, target);
         let storage = self.node.replication.get_storage();
-        self.read_set
-            .record_copied_tables(|id| storage.get_catalog().find_generation_copy(id).is_some());
+        self.read_set.record_copied_tables(|| storage.get_catalog());
     }
 
     /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.

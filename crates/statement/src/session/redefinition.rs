@@ -43,6 +43,7 @@ impl Session {
             )));
         }
         let source_catalog = self.get_committed_catalog();
+        self.record_copy_start(table);
         self.prepare_rewrite(table, COMMAND).await?;
         if let Redefinition::AddPrimaryKey(names) = change {
             self.check_key_is_unique(table, names).await?;

@@ -115,6 +115,7 @@ impl Session {
         self.refresh_catalog().await?;
         self.snapshot.catalog = self.get_catalog();
         let table = self.find_target_table(name)?;
+        self.record_copy_start(&table);
         let rows = self.start_rewrite(&table, COMMAND, None).await?;
         self.record_copy_source(&table, COMMAND, Vec::new())?;
         self.execute_ddl(&DdlPlan::Truncate(vec![name.clone()]), &Arguments::default()).await?;

@@ -15,7 +15,9 @@ use bytes::Bytes;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_catalog::{CatalogTable, Privilege, extend_read_cuts, list_adopted_generations};
+use rumordb_catalog::{
+    CatalogTable, Privilege, StagedTable, extend_read_cuts, list_adopted_generations,
+};
 use rumordb_maintenance::StagingLease;
 use rumordb_query::DeferredQuery;
 use rumordb_replication::NodeState;
@@ -178,7 +180,12 @@ impl Session {
             None => {
                 let nonce = rand::random();
                 let id = table.derive_staged_generation(nonce);
-                let (lease, token) = self.node.maintenance.stage_generation(table, id).await?;
+                let mut rewritten = self.scope.copies.rewritten_tables.iter();
+                let is_copy = !self.is_new_and_empty(table)
+                    || rewritten.any(|found| found.table.privilege_id == table.privilege_id);
+                let staged_table = StagedTable { id: table.get_original_id(), is_copy };
+                let (lease, token) =
+                    self.node.maintenance.stage_generation(staged_table, id).await?;
                 let schema =
                     Arc::new(TableSchema { id, ..TableSchema::clone(&table.stored_schema) });
                 StagedGeneration { lease, nonce, target: ChunkTarget { schema, token } }

@@ -289,6 +289,10 @@ impl Session {
         let (mutations, mut ddl, mut _registration) = (&mut commit.mutations, None, None);
         let mut fence = None;
         if let Some(catalog) = &catalog {
+            // A large write may have committed since the statements.
+            mutations
+                .iter_mut()
+                .try_for_each(|ddl| catalog.exclude_staged_rows_from_removals(ddl))?;
             let committed = self.get_committed_catalog();
             let mut names = self.ddl_history.list_reloaded_names([catalog, &committed], mutations);
             names.extend(dropped_names.iter().map(String::as_str));
@@ -304,6 +308,7 @@ impl Session {
             Box::pin(self.prepare_adoptions(&mut staged_generations, mutations)).await?;
             fence = Box::pin(self.fence_copies(&copies, &first_loads, mutations)).await?;
             Box::pin(self.add_retention_bounds([catalog, &committed], &copies, mutations)).await?;
+            self.record_copied_rows(&committed, &copies, mutations);
             catalog.retire_removed_generations(mutations, SystemClock.get_unix_microseconds())?;
             let entries =
                 mutations.iter().filter(|mutation| mutation.schema.id == CATALOG_TABLE_ID);
@@ -330,6 +335,7 @@ impl Session {
                 self.exclude_staged_rows(read_cut, &request.mutations);
             }
             let receipt = self.commit_after_client_writes(request).await;
+            receipt.iter().for_each(|receipt| self.known_writes.add_own_commit(receipt.id));
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());
             if is_audited && let Err(error) = &receipt {
                 Box::pin(self.audit_commit_failure(error)).await;

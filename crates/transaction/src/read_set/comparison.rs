@@ -7,8 +7,8 @@ use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    ColumnDefinition, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlResult,
-    TableSchema, Value, VersionVector,
+    ColumnDefinition, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlError,
+    SqlResult, SqlState, TableSchema, Value, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
@@ -62,7 +62,11 @@ impl Selections {
             if earlier_reads.is_full() {
                 break;
             }
-            let extended_cut = self.writes.extend_cut(VersionVector::clone(&cut));
+            // One of the session's own commits may be a copy, which has passed on the values of others.
+            let extended_cut = match self.copied_tables.is_empty() {
+                true => self.writes.extend_cut(VersionVector::clone(&cut)),
+                false => VersionVector::clone(&cut),
+            };
             let max_count = MAX_ENTRY_COUNT + 1;
             if is_readable
                 && let Ok(columns) =
@@ -206,6 +210,11 @@ impl Selections {
         let indices = keys.iter().positions(|key| applies_own_writes && find_source(key).is_some());
         let indices = indices.collect_vec();
         if let Some(source) = indices.first().and_then(|&index| find_source(&keys[index])) {
+            if self.copied_tables[&source.id] {
+                let message =
+                    format!("the source of the copy of table \"{}\" is purged", source.name);
+                return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+            }
             let keys = indices.iter().map(|&index| keys[index].clone()).collect_vec();
             let (rows, _reservation) = reader.read_rows(source, &keys, &cuts[0]).await?;
             for (index, row) in indices.into_iter().zip(rows) {

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use returned_rows::StatementWrite;
 pub(crate) use returned_rows::{Results, ReturnedRowUses};
-use rumordb_catalog::CatalogTable;
+use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_replication::{CommitReceipt, ReadCut};
 use rumordb_types::{
     CommitId, Cut, Mutation, NodeId, SqlResult, TableId, TableSchema, VersionVector,
@@ -123,22 +123,26 @@ impl ReadSet {
         self.selections.start_statement(target, transaction.writes.get_mutation_count() > 0);
     }
 
-    /// Records which of the tables that the session has read, and whose names it now writes, `is_copied`.
-    pub fn record_copied_tables(&mut self, is_copied: impl Fn(TableId) -> bool) {
+    /// Records which of the tables that the session has read, and whose names it now writes, the catalog has copied.
+    pub fn record_copied_tables(&mut self, get_catalog: impl Fn() -> Arc<Catalog>) {
         let Selections { replaced_tables, copied_tables, .. } = &mut self.selections;
-        copied_tables
-            .extend(replaced_tables.values().map(|schema| schema.id).filter(|&id| is_copied(id)));
+        for id in replaced_tables.values().map(|schema| schema.id) {
+            let catalog = get_catalog();
+            copied_tables
+                .extend(catalog.find_generation_copy(id).map(|_| (id, catalog.is_purged(id))));
+        }
     }
 
-    /// Returns the commits whose writes to `table` the client has seen, if a query has returned rows of it.
-    pub fn find_oldest_cut(&mut self, table: TableId) -> Option<VersionVector> {
-        self.selections.writes.record_commit_id(self.last_commit);
-        self.selections.find_oldest_cut(table)
+    /// Records that the next commit fills `tables` with copies, which do not count as writes of the client.
+    pub fn record_copy_targets(&mut self, tables: Vec<TableId>) {
+        self.selections.copy_targets = tables;
     }
 
-    /// Forgets the queries of `table`.
-    pub fn clear_table_reads(&mut self, table: TableId) {
-        self.selections.remove_table(table);
+    /// Returns the tables of which queries have returned rows under `name`, each with the commits that all
+    /// those queries have read.
+    pub fn list_oldest_cuts(&self, name: &str) -> Vec<(TableId, VersionVector)> {
+        let tables = self.selections.list_selected_tables(name);
+        tables.filter_map(|table| Some((table, self.selections.find_oldest_cut(table)?))).collect()
     }
 
     /// Returns whether the current statement writes, so that its queries return no rows to the client.
@@ -212,9 +216,12 @@ impl ReadSet {
             self.advance_time();
         }
         self.selections.add_deferred_queries();
+        let copy_targets = std::mem::take(&mut self.selections.copy_targets);
         if self.selections.remove_old_selections() {
             self.selections.remove_outdated_writes(mutations);
-            self.selections.writes.record_commit(mutations, &sources, self.selections.now);
+            for written in mutations.split(|mutation| copy_targets.contains(&mutation.schema.id)) {
+                self.selections.writes.record_commit(written, &sources, self.selections.now);
+            }
         }
         if !self.selections.trailing_rows.is_empty() {
             self.selections.record_reselected_rows(mutations, follow_visible_cut(reader, token));

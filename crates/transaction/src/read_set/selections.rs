@@ -67,8 +67,10 @@ pub(super) struct Selections {
     selected_tables: HashMap<String, Vec<Arc<TableSchema>>>,
     /// For each table that the open transaction writes, the one that its name stood for.
     pub replaced_tables: HashMap<TableId, Arc<TableSchema>>,
-    /// Those of the former tables that a copy has replaced.
-    pub copied_tables: HashSet<TableId>,
+    /// Those of the former tables that a copy has replaced, each with whether its rows are purged.
+    pub copied_tables: HashMap<TableId, bool>,
+    /// The tables that the next commit fills with copies. The client does not know their values.
+    pub copy_targets: Vec<TableId>,
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
     pub deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
@@ -252,7 +254,7 @@ impl Selections {
         schemas.drain(..schemas.len().saturating_sub(2));
     }
 
-    /// Returns the commits that all queries with rows of `table` have read, and the session's next ones.
+    /// Returns the commits that all queries with rows of `table` have read.
     pub fn find_oldest_cut(&self, table: TableId) -> Option<VersionVector> {
         let latest =
             self.selections.iter().filter(|(key, found)| key.0 == table && !found.is_aggregated);
@@ -263,7 +265,12 @@ impl Selections {
             .chain(self.evicted_reads.find_table_selection(table));
         let mut cut = VersionVector::clone(&selections.next()?.cut);
         selections.for_each(|selection| cut.meet(&selection.cut));
-        Some(self.writes.extend_cut(cut))
+        Some(cut)
+    }
+
+    /// Iterates over the last tables that queries have read under `name`.
+    pub fn list_selected_tables(&self, name: &str) -> impl Iterator<Item = TableId> {
+        self.selected_tables.get(name).into_iter().flatten().map(|schema| schema.id)
     }
 
     /// Returns the table in which the session has selected the row of `schema` with `key_hash`, if
@@ -277,7 +284,7 @@ impl Selections {
         let list_key_names = |schema: &TableSchema| {
             schema.primary_key.iter().map(|&index| schema.columns[index].name.clone()).collect_vec()
         };
-        (self.copied_tables.contains(&source.id)
+        (self.copied_tables.contains_key(&source.id)
             && self.find_latest_selection((schema.id, key_hash)).is_none()
             && list_key_names(source) == list_key_names(schema))
         .then_some(source)
@@ -422,7 +429,7 @@ impl Selections {
         })
     }
 
-    pub fn remove_table(&mut self, table: TableId) {
+    fn remove_table(&mut self, table: TableId) {
         self.selections.retain(|&(selected, _), _| selected != table);
         self.earlier_rows.retain(|&(selected, _), _| selected != table);
         self.keyed_scans.retain(|&(selected, ..)| selected != table);
@@ -655,6 +662,7 @@ impl Selections {
     /// The conflict of a deletion would also keep a row that was inserted since from being erased.
     pub fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
         self.has_writing_scan
+            || !self.copied_tables.is_empty()
             || !self.deferred_queries.is_empty()
             || mutations.iter().any(|mutation| matches!(mutation.body, MutationBody::Blocks(_)))
             || list_operations(mutations).any(|(schema, operation)| {
