@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from support.cluster import fetch_rows, fetch_value, read_panic_messages, run_rumordb
 
 SALE_COUNT = 2_000_000
@@ -164,3 +165,17 @@ def test_extremes_of_floats_get_exact_partial_aggregates(start_cluster):
         assert_partial_aggregates_serve_query(
             cluster, f"{query} FROM sales s JOIN items i USING (item_id) GROUP BY {keys}"
         )
+
+
+@pytest.mark.xfail(strict=True, reason="the hidden max of the key cannot be subtracted")
+def test_floating_point_group_key_keeps_partial_aggregates_after_a_change(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=1024)
+    create_sales_tables(cluster)
+    query = "SELECT i.weight, count(*) FROM sales s JOIN items i USING (item_id) GROUP BY 1"
+    assert_partial_aggregates_serve_query(cluster, query)
+    connection, scanned_row_counts = cluster.connect(), []
+    for item_id in range(5):
+        connection.execute(f"UPDATE items SET weight = 9 WHERE item_id = {item_id}")
+        connection.execute(query)
+        scanned_row_counts.append(count_scanned_rows(connection))
+    assert max(scanned_row_counts) < MAX_SCANNED_ROW_COUNT

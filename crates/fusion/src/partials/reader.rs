@@ -199,7 +199,14 @@ async fn load_partials(
         let lock = match missing_row_count {
             0 => None,
             1..=MAX_UNAWAITED_ROW_COUNT => view.try_acquire_lock(),
-            _ => environment.wait_for_shared_lock(view.acquire_lock()).await,
+            _ => {
+                let unbuilt = list_missing_parts(
+                    candidates,
+                    corrected.partials.iter().chain(&corrected.failed),
+                );
+                let needs_build = count_rows(&unbuilt) > MAX_UNAWAITED_ROW_COUNT;
+                environment.wait_for_shared_lock(view.acquire_lock(needs_build)).await
+            }
         };
         if lock.is_none() && missing_row_count <= MAX_UNAWAITED_ROW_COUNT {
             break (corrected, lock);

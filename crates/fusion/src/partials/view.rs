@@ -266,12 +266,13 @@ impl View {
     }
 
     /// Waits for the turn of a task, and returns `None` if the task that has it makes no progress.
-    pub async fn acquire_lock(&self) -> Option<OwnedMutexGuard<()>> {
+    /// A task that `needs_build` waits as for a build, since the holder may be about to start one.
+    pub async fn acquire_lock(&self, needs_build: bool) -> Option<OwnedMutexGuard<()>> {
         let mut lock = std::pin::pin!(Arc::clone(&self.work_lock).lock_owned());
         loop {
             let step_count = self.step_count.load(Relaxed);
-            let was_building = self.is_building.load(Relaxed);
-            let timeout = if was_building { BUILD_STALL_TIMEOUT } else { STALL_TIMEOUT };
+            let awaits_build = needs_build || self.is_building.load(Relaxed);
+            let timeout = if awaits_build { BUILD_STALL_TIMEOUT } else { STALL_TIMEOUT };
             if let Ok(guard) = tokio::time::timeout(timeout, &mut lock).await {
                 return Some(self.begin_turn(guard));
             } else if self.step_count.load(Relaxed) == step_count {
@@ -461,4 +462,33 @@ impl ViewState {
 
 fn get_key(partial: &Partial) -> usize {
     Arc::as_ptr(&partial.members).addr()
+}
+
+#[cfg(test)]
+mod tests {
+    use rumordb_types::{Distribution, TableId, TableSchema};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn task_that_would_scan_waits_for_a_holder_that_has_not_started_its_build() {
+        let table = TableSchema {
+            id: TableId(1),
+            name: "sales".into(),
+            columns: Vec::new(),
+            primary_key: Vec::new(),
+            distribution: Distribution::Replicated,
+        };
+        let view =
+            View::new(ScanSpecification::new(table.into()), PartitionId(0), 0, Arc::default());
+        for needs_build in [false, true] {
+            let guard = view.try_acquire_lock().unwrap();
+            let release_lock = async {
+                tokio::time::sleep(4 * STALL_TIMEOUT).await;
+                drop(guard);
+            };
+            let (lock, ()) = tokio::join!(view.acquire_lock(needs_build), release_lock);
+            assert_eq!(lock.is_some(), needs_build);
+        }
+    }
 }
