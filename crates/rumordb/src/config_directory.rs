@@ -188,7 +188,13 @@ pub fn write_private_file(path: &Path, contents: &str) -> Result<()> {
             options.write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
         file.write_all(contents.as_bytes())?;
         file.sync_data()?;
-        std::fs::rename(&temporary_path, path)
+        std::fs::rename(&temporary_path, path)?;
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Durably creates the empty file `path`.
+pub async fn write_marker_file(path: PathBuf) -> Result<()> {
+    tokio::task::spawn_blocking(move || write_private_file(&path, "")).await?
 }

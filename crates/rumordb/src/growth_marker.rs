@@ -11,6 +11,7 @@ use rumordb_replication::LayoutState;
 use tokio::sync::watch;
 
 use crate::config::{CONFIG_FILE, NodeConfig};
+use crate::config_directory::write_marker_file;
 
 const MARKER_FILE: &str = "cluster_has_grown";
 
@@ -34,9 +35,9 @@ impl GrowthMarker {
     /// Writes the file once `states` has a second member.
     pub async fn record_growth(self, mut states: watch::Receiver<Arc<LayoutState>>) {
         if states.wait_for(|state| state.members.len() > 1).await.is_ok()
-            && let Err(error) = tokio::fs::write(&self.0, "").await
+            && let Err(error) = write_marker_file(self.0.clone()).await
         {
-            tracing::error!(%error, path = ?self.0, "cannot record that the cluster has grown");
+            tracing::error!(error = format!("{error:#}"), path = ?self.0, "cannot record that the cluster has grown");
         }
     }
 }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use rumordb_replication::LayoutState;
 use rumordb_types::NodeId;
-use tokio::fs::File;
 use tokio::sync::watch;
 
 use crate::config::NodeConfig;
+use crate::config_directory::write_marker_file;
 use crate::data_directory::DataDirectory;
 
 pub struct RemovalMarker {
@@ -43,9 +43,9 @@ impl RemovalMarker {
     /// Writes the file once `states` has the removal of the node.
     pub async fn record_removal(self, mut states: watch::Receiver<Arc<LayoutState>>) {
         if states.wait_for(|state| state.is_removed(self.node)).await.is_ok()
-            && let Err(error) = async { File::create(&self.path).await?.sync_all().await }.await
+            && let Err(error) = write_marker_file(self.path.clone()).await
         {
-            tracing::warn!(%error, path = ?self.path, "cannot record that the node was removed");
+            tracing::warn!(error = format!("{error:#}"), path = ?self.path, "cannot record that the node was removed");
         }
     }
 }

@@ -87,3 +87,8 @@ def test_token_opens_at_an_earlier_node_after_another_client_creates_an_index_co
     start_cluster,
 ):
     check_token_opens_at_an_earlier_node(start_cluster, "ALTER TABLE sales ADD COLUMN note text")
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.2.0 cannot decode the type in the token")
+def test_token_opens_at_an_earlier_node_after_another_client_uses_a_new_type(start_cluster):
+    check_token_opens_at_an_earlier_node(start_cluster, "CREATE TABLE receipts (payload jsonb)")
