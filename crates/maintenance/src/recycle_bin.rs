@@ -71,9 +71,11 @@ pub async fn list_purge_jobs(maintenance: &Arc<Maintenance>) -> Vec<PurgeJob> {
     {
         let reports = fetch_time_reports(replication, Vec::new()).await;
         let node_count = replication.get_view().count_voting_nodes();
-        let majority_time = TimeReport::find_majority_time(&reports, node_count);
-        majority_time.inspect(|&time| removal_times.record_generations(&catalog, time));
-        now = majority_time.unwrap_or(0);
+        // A period starts at the latest time that can be true, and ends by the earliest.
+        if let Some(time) = TimeReport::find_majority_upper_bound(&reports, node_count) {
+            removal_times.record_generations(&catalog, time);
+        }
+        now = TimeReport::find_majority_time(&reports, node_count).unwrap_or(0);
     }
     let excess_ids = fetch_excess_generations(replication).await;
     let (due, recent) = catalog

@@ -328,11 +328,20 @@ fn is_ordered_source(node: &LogicalPlan) -> Result<bool> {
 
 /// Returns whether `operator`, a limit, window or aggregate, reads an ordered source without sort keys.
 pub(super) fn depends_on_source_order(operator: &LogicalPlan) -> Result<bool> {
-    let is_unsorted = match operator {
+    Ok(is_unsorted(operator) && operator.exists(is_ordered_source)?)
+}
+
+/// Returns whether `operator` reads a recursion, which returns its rows by iteration, without sort keys.
+pub(super) fn depends_on_iteration_order(operator: &LogicalPlan) -> bool {
+    let is_recursion = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::RecursiveQuery(_)));
+    is_unsorted(operator) && operator.exists(is_recursion).unwrap_or_default()
+}
+
+fn is_unsorted(operator: &LogicalPlan) -> bool {
+    match operator {
         LogicalPlan::Limit(limit) => split_sort(&limit.input).1.is_empty(),
         _ => operator.expressions().iter().any(has_no_sort_keys),
-    };
-    Ok(is_unsorted && operator.exists(is_ordered_source)?)
+    }
 }
 
 fn sort_ascending(key: Expr) -> SortExpr {

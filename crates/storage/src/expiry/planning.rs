@@ -61,6 +61,11 @@ impl TimeReport {
     pub fn find_majority_time(reports: &[Self], node_count: usize) -> Option<u64> {
         reports.iter().map(|report| report.clock_time).sorted().rev().nth(node_count / 2)
     }
+
+    /// Returns the wall time that the clocks of such a majority have not passed.
+    pub fn find_majority_upper_bound(reports: &[Self], node_count: usize) -> Option<u64> {
+        reports.iter().map(|report| report.clock_time).sorted().nth(node_count / 2)
+    }
 }
 
 /// A row of `system.expiries`.
