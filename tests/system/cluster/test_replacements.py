@@ -14,6 +14,7 @@ from support.backlogs import (
 from support.cluster import (
     fetch_rows,
     fetch_value,
+    get_node_paths,
     run_admin_at_node,
     wait_until,
 )
@@ -66,7 +67,7 @@ def check_removal_of_both_replicas(start_cluster, spawn_node, has_unreplicated_c
         writer.execute("INSERT INTO sales VALUES (0)")
     time.sleep(3)
     cluster.kill_nodes(0)
-    spawn_node(cluster, 2)
+    spawn_node(*get_node_paths(cluster, 2))
     wait_for_down_count(connect_client(cluster, 3), 2)
     check_dead_removal_is_refused(cluster, "n0", "n1")
 
@@ -136,7 +137,7 @@ def check_row_count(start_cluster, spawn_node, has_empty_disk):
     cluster.kill_nodes(0, 1, 2)
     if has_empty_disk:
         shutil.rmtree(cluster.nodes[2]["data_directory"])
-    spawn_node(cluster, 2)
+    spawn_node(*get_node_paths(cluster, 2))
     time.sleep(6)
     observer = connect_client(cluster, 3)
     wait_for_down_count(observer, 2)
