@@ -50,7 +50,7 @@ def check_references_read_equal_rows(start_cluster, query):
 
 def test_repeated_limit_above_a_table_and_unnest_is_refused(start_cluster):
     query = "SELECT id FROM tickets, unnest(tags) AS tag WHERE tag = 1 LIMIT 50"
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ORDER BY"):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="LIMIT without ORDER BY"):
         check_references_read_equal_rows(start_cluster, query)
 
 

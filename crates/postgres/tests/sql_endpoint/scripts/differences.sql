@@ -125,7 +125,7 @@ CREATE TABLE pairs (id int PRIMARY KEY, first float8, second float8); INSERT INT
 INSERT INTO pairs VALUES (generate_series(2, 4))
 --> error 0A000 set-returning function generate_series is not allowed in VALUES
 WITH sample AS (SELECT random() AS r) UPDATE pairs SET first = (SELECT r FROM sample), second = (SELECT r FROM sample)
---> error 0A000 a WITH query with a volatile function
+--> error 0A000 a volatile function or a TABLESAMPLE without REPEATABLE that several parts of a write read
 WITH sample AS (SELECT random() AS r) UPDATE pairs SET first = r, second = r FROM sample WHERE id IN (SELECT 1) RETURNING first = second
 --> [t]
 CREATE TABLE IF NOT EXISTS expiring (at timestamp PRIMARY KEY) WITH (retention_column = 'missing', retention_period = '1 day')
