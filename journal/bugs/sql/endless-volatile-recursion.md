@@ -15,4 +15,4 @@ the highest of those counts is materialized. Otherwise a recursion without any c
 
 **Cost.** The refusal also hits a query that does not read the random values.
 
-**Test.** In `sql/test_repeated_subplans.py`: `test_limit_ends_a_recursion_below_two_references`. In `sql/test_repeated_subplans.py`: `test_limits_end_a_volatile_recursion_with_a_condition`, `test_references_to_an_endless_volatile_recursion_are_equal_or_refused`.
+**Test.** In `sql/test_repeated_subplans.py`: `test_limit_ends_a_recursion_below_two_references`. In `sql/test_repeated_subplans.py`: `test_limits_end_a_volatile_recursion_with_a_condition`, `test_references_to_an_endless_volatile_recursion_are_equal_or_refused`. The expected failure is in `sql/test_volatile_recursions.py`.

@@ -1,15 +1,21 @@
 """Replacing a function that a materialized view calls."""
 
 import psycopg
+import pytest
 from support.cluster import fetch_value
+from support.network_faults import connect_across_partition, heal_partition
+
+CREATE_FUNCTION = "CREATE FUNCTION get_bound() RETURNS timestamptz LANGUAGE sql STABLE AS $$SELECT TIMESTAMPTZ '2026-01-01 00:00:00+00'$$"
 
 
 def assert_materialized_view_refuses_now(statements, start_cluster):
-    """One of `statements`, or the query of the materialized view `report`, must fail with SQLSTATE 0A000 or 2BP01."""
     connection = start_cluster(node_count=1).connect()
-    connection.execute(
-        "CREATE FUNCTION get_bound() RETURNS timestamptz LANGUAGE sql STABLE AS $$SELECT TIMESTAMPTZ '2026-01-01 00:00:00+00'$$"
-    )
+    connection.execute(CREATE_FUNCTION)
+    assert_report_is_constant_or_refused(statements, connection)
+
+
+def assert_report_is_constant_or_refused(statements, connection):
+    """One of `statements`, or the query of the materialized view `report`, must fail with SQLSTATE 0A000 or 2BP01."""
     try:
         for statement in statements:
             connection.execute(statement)
@@ -31,3 +37,14 @@ def test_materialized_view_refuses_now_in_replaced_function(start_cluster):
 
 def test_materialized_view_refuses_now_in_replaced_function_control(start_cluster):
     assert_materialized_view_refuses_now([REPLACE_FUNCTION, CREATE_REPORT], start_cluster)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each statement is checked at its own cut"
+)
+def test_materialized_view_refuses_now_in_concurrently_replaced_function(start_cluster):
+    cluster, creator, replacer = connect_across_partition(start_cluster, CREATE_FUNCTION)
+    creator.execute(CREATE_REPORT)
+    replacer.execute(REPLACE_FUNCTION)
+    heal_partition(cluster, creator, replacer)
+    assert_report_is_constant_or_refused([], creator)
