@@ -6,6 +6,7 @@ mod binder;
 mod cancellation;
 mod cast;
 mod dependencies;
+mod equal_literals;
 mod error;
 mod fallibility;
 mod functions;

@@ -8,7 +8,11 @@
 
 **Fix.** The expressions of a fused scan also compare the types of their literals.
 
-**Still open.** Within one query, DataFusion merges two expressions that differ only in such a literal. Metadata on the literal would not survive the folding of constants, and refusing both types with one value
-would refuse ordinary range conditions. Neither was built.
+Within one query, DataFusion also merged two expressions that differ only in such a literal. Its elimination of common subexpressions is now skipped for a plan in which one operator has equal literals of
+both types. Group keys, aggregates and window calls that differ in nothing else are refused with `0A000`, because the planner matches them by equality.
 
-**Tests.** `test_timestamptz_literal_does_not_use_partial_aggregates_of_timestamp_literal`, and the expected failure `test_timestamp_and_timestamptz_literals_of_one_query_stay_distinct` in `sql/test_types.py`.
+**Rejected.** Metadata on the literal would not survive the folding of constants. Refusing both types with one value would refuse ordinary range conditions.
+
+**Cost.** The refusal also hits such calls whose result is not converted to text, which were correct.
+
+**Tests.** `test_timestamptz_literal_does_not_use_partial_aggregates_of_timestamp_literal`, and in `sql/test_types.py` `test_timestamp_and_timestamptz_literals_of_one_query_stay_distinct` and `test_calls_that_differ_only_in_the_type_of_a_timestamp_are_refused`.

@@ -314,15 +314,30 @@ def test_union_keeps_the_padding_of_its_left_query(sales_connection):
     ] * 20
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="DataFusion compares literals without their time zone",
+def format_both_timestamp_types(template):
+    literals = ("TIMESTAMP '2026-01-01 00:00:00'", "TIMESTAMPTZ '2026-01-01 00:00:00+00'")
+    return ", ".join(f"({template.format(literal)})::text" for literal in literals)
+
+
+@pytest.mark.parametrize(
+    "template", ["{} + (n - 1) * interval '1 hour'", "CASE WHEN n = 1 THEN {} END"]
 )
-def test_timestamp_and_timestamptz_literals_of_one_query_stay_distinct(shared_connection):
+def test_timestamp_and_timestamptz_literals_of_one_query_stay_distinct(shared_connection, template):
     shared_connection.execute("SET TimeZone = 'UTC'")
-    query = """SELECT max(TIMESTAMP '2026-01-01 00:00:00')::text, max(TIMESTAMPTZ '2026-01-01 00:00:00+00')::text
-        FROM generate_series(1, 3)"""
+    query = f"SELECT {format_both_timestamp_types(template)} FROM generate_series(1, 1) n"
     assert shared_connection.execute(query).fetchall() == [
         ("2026-01-01 00:00:00", "2026-01-01 00:00:00+00")
     ]
+
+
+@pytest.mark.parametrize(
+    ("template", "grouping"),
+    [("max({})", ""), ("max({}) OVER ()", ""), ("{} + n * interval '1 hour'", "GROUP BY 1, 2")],
+)
+def test_calls_that_differ_only_in_the_type_of_a_timestamp_are_refused(
+    shared_connection, template, grouping
+):
+    shared_connection.execute("SET TimeZone = 'UTC'")
+    query = f"SELECT {format_both_timestamp_types(template)} FROM generate_series(1, 3) n"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="equal TIMESTAMPTZ"):
+        shared_connection.execute(f"{query} {grouping}")

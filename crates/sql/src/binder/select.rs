@@ -26,6 +26,7 @@ use super::typed::{SqlType, Typed};
 use super::volatile_keys::unify_volatile_keys;
 use super::window::reject_windows;
 use super::{Binder, build_unsupported_error, fail};
+use crate::equal_literals::reject_equal_calls;
 use crate::volatility::is_equal_without_numbers;
 use crate::{check_result_width, wrap_error};
 
@@ -111,6 +112,10 @@ impl Binder<'_> {
             aggregate_key_scales(expression, &grouping, false)?;
         }
         let list_expressions = || expressions.iter().map(|expression| &**expression);
+        reject_equal_calls(
+            grouping.iter().flatten().map(|key| &key.expression),
+            list_expressions(),
+        )?;
         let is_grouped = !grouping.is_empty()
             || select.having.is_some()
             || list_expressions().any(contains_aggregate)

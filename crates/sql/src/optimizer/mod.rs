@@ -34,16 +34,18 @@ pub use self::unique_keys::hide_unique_keys;
 use self::volatile_calls::ProjectVolatileCalls;
 pub use self::volatile_calls::has_volatile_expression;
 use crate::dependencies::{DEPENDENT_RULES, RepairDependencies};
+use crate::equal_literals::keep_distinct_parts;
 use crate::functions::result_size::limit_folded_constants;
 use crate::window_order::RestoreWindowOrder;
 use crate::{check_planning_limits, wrap_error};
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
-type Rewrite<'a> = dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>> + 'a;
+pub(crate) type Rewrite<'a> = dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>> + 'a;
 
 pub(crate) fn list_optimizer_rules() -> Vec<Rule> {
     let guard_rule = |rule: Rule| -> Rule {
         let apply_guarded = match rule.name() {
+            "common_sub_expression_eliminate" => keep_distinct_parts,
             "eliminate_limit" | "push_down_limit" => fences::preserve_fence,
             "extract_equijoin_predicate" => join_conditions::extract_join_keys,
             "push_down_filter" => filter_pushdown::push_down_filter,
