@@ -19,13 +19,18 @@ const FORMAT_VERSION: u8 = 1;
 
 /// Names the last entry of the outbox that the local tables may have, so that a start detects a restored outbox.
 /// It is not synchronized, because an earlier value invalidates no intact copy.
-pub(super) struct AppliedEntryFile(Option<Arc<dyn File>>);
+pub(crate) struct AppliedEntryFile(Option<Arc<dyn File>>);
 
 impl AppliedEntryFile {
     /// Opens or creates the file. A store with a full disk runs without it.
     pub fn open(file_system: &dyn FileSystem) -> Self {
         let path = Path::new(APPLIED_ENTRY_FILE);
         Self(file_system.open_file(path).or_else(|_| file_system.create_file(path)).ok())
+    }
+
+    /// Opens the file, and creates none.
+    pub fn open_existing(file_system: &dyn FileSystem) -> Self {
+        Self(file_system.open_file(Path::new(APPLIED_ENTRY_FILE)).ok())
     }
 
     /// Returns the boot and the sequence of the entry, unless the file is empty or damaged.

@@ -278,7 +278,7 @@ pub(super) fn read_key_states(
 }
 
 /// Returns all commits of the replica. Those include the commits of erasures, which a cut must have.
-fn get_newest_vector(storage: &Storage) -> VersionVector {
+pub(super) fn get_newest_vector(storage: &Storage) -> VersionVector {
     storage.list_replicas().pop().map(|(_, vector)| vector).unwrap_or_default()
 }
 

@@ -24,11 +24,12 @@ use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::RwLock;
 use rumordb_catalog::{CATALOG_TABLE_ID, CatalogTable};
 use rumordb_filesystem::FileSystem;
-use rumordb_replication::{CommitRequest, Replication};
+use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_types::{CommitId, Cut, Mutation, PartitionId, SqlError, SqlResult, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
-use self::files::{AppliedEntryFile, DEFINITIONS_FILE, STATE_FILE, read_states};
+pub(crate) use self::files::AppliedEntryFile;
+use self::files::{DEFINITIONS_FILE, STATE_FILE, read_states};
 pub(crate) use self::overwrites::PendingOverwrites;
 pub use self::snapshot::CopySnapshot;
 use crate::Outbox;
@@ -42,6 +43,8 @@ const PARTITION: PartitionId = PartitionId(0);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time in which a checkpoint can free the space for a commit that the replica has refused.
 const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time without progress after which the recovery from a damaged file has failed.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A reload removes the rows that a filter on the time no longer selects, and the history of all others.
 const RELOAD_INTERVAL: TimeDelta = TimeDelta::days(1);
 
@@ -94,12 +97,17 @@ impl LocalCopy {
         outbox: Arc<Outbox>,
         registry: Arc<TableRegistry>,
     ) -> SqlResult<Self> {
-        wait_unless_disk_full(&replication, replication.wait_until_ready()).await?;
+        let stored_commits = keys::get_newest_vector(replication.get_storage());
+        wait_unless_disk_full(&replication, wait_until_ready(&replication)).await??;
         let mut token = replication.get_view().build_newest_cut();
         for (origin, _, end) in replication.list_log_ranges().await? {
             token.vector.advance_origin(origin, end);
         }
         replication.get_view().get_seals().remove_void_commits(&mut token.vector);
+        // No cut would have such a commit, but the pending writes would count as applied.
+        if !token.vector.covers(&stored_commits) {
+            return Err(build_damage_error("its replica has commits that its commit log lacks"));
+        }
         wait_until_applied(&replication, &token).await?;
         let states = read_states(&*file_system, STATE_FILE)?;
         let definitions = read_states(&*file_system, DEFINITIONS_FILE)?.pop().unwrap_or_default();
@@ -247,6 +255,26 @@ impl LocalCopy {
         }
         Ok(Some(receipt.id))
     }
+}
+
+/// Waits until the one-node cluster is ready. Fails if its recovery stalls, because it has no peer.
+async fn wait_until_ready(replication: &Replication) -> SqlResult<()> {
+    let mut recovered_commits = None;
+    while tokio::time::timeout(RECOVERY_TIMEOUT, replication.wait_until_ready()).await.is_err() {
+        let mut states = replication.list_node_states().into_iter();
+        let commits = states
+            .any(|(_, state)| state == NodeState::Recovering)
+            .then(|| keys::get_newest_vector(replication.get_storage()));
+        if commits.is_some() && commits == recovered_commits {
+            return Err(build_damage_error("its replica has lost commits"));
+        }
+        recovered_commits = commits;
+    }
+    Ok(())
+}
+
+fn build_damage_error(cause: &str) -> SqlError {
+    SqlError::new(SqlState::DATA_CORRUPTED, format!("the local copy is damaged: {cause}"))
 }
 
 /// Waits until the replica has the commits of `token`.

@@ -21,6 +21,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
 
 use self::frame::{encode_header, parse_frames};
+use crate::local_copy::AppliedEntryFile;
 use crate::message::{Batch, BootId, UNKNOWN_CUT, append_checksum, encode_value, verify_checksum};
 
 const DIRECTORY: &str = "outbox";
@@ -83,6 +84,13 @@ impl Outbox {
                 entries.last().map_or(last_sequence.max(first_sequence - 1), |entry| entry.0);
             if entries.is_empty() { &mut empty_files } else { &mut files }
                 .insert(first_sequence, boot_id);
+        }
+        // The local copy applies only acknowledged entries, so a last file without them has lost them.
+        if let Some((boot_id, sequence)) =
+            AppliedEntryFile::open_existing(&*file_system).read_entry()
+            && empty_files.range(last_sequence + 1..).any(|(_, &id)| id == boot_id)
+        {
+            last_sequence = last_sequence.max(sequence);
         }
         // A later file starts after the entries that such a file has lost. They are listed as damaged.
         for (&first_sequence, &boot_id) in empty_files.range(..=last_sequence) {

@@ -1,0 +1,23 @@
+# A zeroed last file of the outbox lost its sales without a report
+
+## Found by
+
+An independent test of stores (by a model).
+
+## Symptom
+
+No rejection and no error named the sales.
+
+## Cause
+
+Zeros at the end of the outbox count as an unacknowledged write.
+
+## Fix
+
+If `local_copy.applied` names an entry of a last file that has none, the entries up to it are rejected with `XX001`. The copy applies entries at each query, and every few seconds while the store is offline.
+
+Later entries remain unreported. Knowing of them would need a write to a second file before each acknowledgement.
+
+## Tests
+
+`test_sale_in_a_zeroed_last_file_is_rejected`, whose case without an applied entry is an expected failure.
