@@ -1,7 +1,8 @@
 //! The names and column ids by which publications and offline stores still know a table.
 //!
 //! A rename leaves a *redirect* from the former name to the new one, until another table takes the former
-//! name. A restore gives a table new ids and no history, so an annotation records its [`FormerIdentity`].
+//! name. The redirects *to* that name pass to the other table only if it has the columns of its predecessor, as
+//! in a rotation. A restore gives a table new ids and no history, so an annotation records its [`FormerIdentity`].
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,6 +16,9 @@ use super::alteration::Alteration;
 use super::entry::Entry;
 use super::{Catalog, CatalogChange, CatalogTable};
 
+/// The name and the id of each column of a table at one time.
+pub(super) type NamedColumns = Arc<[(String, ColumnId)]>;
+
 /// What a table was known by in the cluster of its backup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FormerIdentity {
@@ -23,6 +27,8 @@ pub struct FormerIdentity {
     /// Each column id, with its index in the restored definition if that is certain.
     columns: Vec<(ColumnId, Option<usize>)>,
     dropped_columns: Vec<ColumnId>,
+    /// The column names with which the table has taken its name, each with its index in the restored definition.
+    takeover_columns: Vec<(String, usize)>,
 }
 
 impl MetadataField for FormerIdentity {
@@ -39,10 +45,14 @@ impl Catalog {
     /// Returns the table with the full name `name`. If that name was vacated by a rename, the new name is
     /// looked up in the same way.
     pub fn follow_table_name(&self, name: &str) -> Option<&Arc<CatalogTable>> {
-        let names = std::iter::successors(Some(name), |&name| {
-            self.name_redirects.get(name).map(String::as_str)
-        });
-        self.find_table(names.last()?)
+        self.find_table(self.follow_redirects(name))
+    }
+
+    fn follow_redirects<'a>(&'a self, mut name: &'a str) -> &'a str {
+        while let Some(target) = self.name_redirects.get(name) {
+            name = target;
+        }
+        name
     }
 
     /// Returns the id in `table` of the column that had `id` in it, in a table from which it was copied, or
@@ -65,14 +75,19 @@ impl Catalog {
     }
 
     /// Returns the last name of the column `id` in the table with `privilege_id`, or in the table that was
-    /// restored from that. The table may be dropped.
-    pub fn find_last_column_name(&self, privilege_id: TableId, id: ColumnId) -> Option<String> {
+    /// restored from that, before another took `table_name` from it. The table may be dropped.
+    pub fn find_last_column_name(
+        &self,
+        (privilege_id, table_name): (TableId, &str),
+        id: ColumnId,
+    ) -> Option<String> {
         let mut restored = self.former_identities.iter();
         let restored =
             restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
         let privilege_id = restored.map_or(privilege_id, |(restored_id, _)| *restored_id);
         let original_id = self.privilege_heirs.get(&privilege_id).unwrap_or(&privilege_id);
-        let table = self.resolve_table(*original_id, self.creations.get(original_id)?)?;
+        let replaced = self.replaced_tables.get(&(privilege_id, table_name.to_owned())).cloned();
+        let table = replaced.or_else(|| self.resolve_created_table(*original_id).map(Arc::new))?;
         let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;
         Some(table.schema.columns[index].name.clone())
     }
@@ -81,18 +96,22 @@ impl Catalog {
     /// taken. That is the column which had `name` then, or else the one that has it now.
     pub fn match_column_name(&self, table: &CatalogTable, name: &str) -> Option<usize> {
         let find_first_holder = || {
-            let id = table.privilege_id;
-            let (definition, _) = self.creations.get(&id)?.entry.get_definition()?;
-            let alterations = self.takeover_alterations.get(&id).cloned().unwrap_or_default();
-            let declared = definition.columns.iter().map(|column| (column.derive_id(id), column));
-            let added = alterations.added_columns.iter().map(|(id, column)| (*id, &**column));
-            let (id, _) = declared.chain(added).find(|(id, column)| {
-                alterations.find_new_name(Some(*id)).as_deref().unwrap_or(&column.name) == name
-                    && !alterations.dropped_columns.contains_key(id)
-            })?;
-            table.schema.find_column_by_id(self.trace_column(table, id)?)
+            let columns = self.list_takeover_columns(table);
+            let (_, id) = columns.iter().find(|(former_name, _)| former_name == name)?;
+            table.schema.find_column_by_id(self.trace_column(table, *id)?)
         };
         find_first_holder().or_else(|| table.schema.find_column_by_name(name))
+    }
+
+    /// Returns the columns that `table` had when it took another table's name, or else at its creation.
+    fn list_takeover_columns(&self, table: &CatalogTable) -> NamedColumns {
+        let id = table.privilege_id;
+        self.takeover_columns.get(&id).cloned().unwrap_or_else(|| {
+            let definition =
+                self.creations.get(&id).and_then(|creation| creation.entry.get_definition());
+            let columns = definition.into_iter().flat_map(|(definition, _)| &definition.columns);
+            columns.map(|column| (column.name.clone(), column.derive_id(id))).collect()
+        })
     }
 
     /// Returns the names that redirect to each table, by its privilege id.
@@ -121,7 +140,12 @@ impl Catalog {
             .copied()
             .filter(|&id| self.is_former_column_dropped(table, id))
             .collect();
-        FormerIdentity { names, columns, dropped_columns }
+        let find_index = |(name, id): &(String, ColumnId)| {
+            Some((name.clone(), schema.find_column_by_id(self.trace_column(table, *id)?)?))
+        };
+        let takeover_columns =
+            self.list_takeover_columns(table).iter().filter_map(find_index).collect();
+        FormerIdentity { names, columns, dropped_columns, takeover_columns }
     }
 
     /// Returns the change that gives `identity` to `table`, which the same transaction has created.
@@ -164,10 +188,17 @@ impl Catalog {
                 let renames = self.alterations.get(&table).map(|all| &all.committed_renames);
                 let change_id = hash_to_integer(entry);
                 if renames.into_iter().flatten().all(|rename| rename.id != change_id) {
-                    if self.names.find_last_claim(&name).is_some_and(|claim| claim.object != table)
-                        && let Some(alterations) = self.alterations.get(&table)
+                    let lineage_id = self.find_lineage_id(table);
+                    if let Some(claim) = self.names.find_last_claim(&name)
+                        && self.find_lineage_id(claim.object) != lineage_id
+                        && let Some(renamed) = self.resolve_created_table(table)
                     {
-                        self.takeover_alterations.insert(table, alterations.clone());
+                        let columns = renamed.schema.columns.iter();
+                        let columns = columns.map(|column| (column.name.clone(), column.id));
+                        self.takeover_columns.insert(lineage_id, columns.collect());
+                        self.record_takeover(&name, lineage_id, |column| {
+                            renamed.schema.find_column_by_name(column).is_some()
+                        });
                     }
                     self.redirect_names(has_name.then_some(former), name);
                 }
@@ -176,6 +207,13 @@ impl Catalog {
                 if let Some(identity) = metadata.get_field::<FormerIdentity>()
                     && let Some(name) = self.find_table_name(table)
                 {
+                    if let Some(restored) = self.resolve_created_table(table) {
+                        let find_id = |(name, index): &(String, usize)| {
+                            Some((name.clone(), restored.schema.columns.get(*index)?.id))
+                        };
+                        let columns = identity.takeover_columns.iter().filter_map(find_id);
+                        self.takeover_columns.insert(table, columns.collect());
+                    }
                     self.redirect_names(identity.names.iter().cloned(), name);
                     self.former_identities.insert(table, identity.into());
                 }
@@ -185,10 +223,62 @@ impl Catalog {
                     && !definition.primary_key.is_empty()
                     && !self.creations.contains_key(&table)
                 {
+                    let privilege_id = entry.get_inherited_privilege_id().unwrap_or(table);
+                    self.record_takeover(&definition.name, privilege_id, |name| {
+                        definition.columns.iter().any(|column| column.name == name)
+                    });
                     self.name_redirects.remove(&definition.name);
                 }
             }
         }
+    }
+
+    /// Records that the table with `lineage_id` takes `name`. The redirects to that name then skip it, unless that
+    /// table is a copy of theirs or has all its columns. `has_column` tells whether it has a column name.
+    fn record_takeover(
+        &mut self,
+        name: &str,
+        lineage_id: TableId,
+        has_column: impl Fn(&str) -> bool,
+    ) {
+        if self.name_redirects.is_empty() {
+            return;
+        }
+        let Some(claim) = self.names.find_last_claim(self.follow_redirects(name)) else { return };
+        let former_id = self.find_lineage_id(claim.object);
+        if former_id == lineage_id {
+            return;
+        }
+        if let Some(former) = self.resolve_created_table(claim.object) {
+            let has_all_columns =
+                former.schema.columns.iter().enumerate().all(|(index, column)| {
+                    column.is_hidden || former.is_column_dropped(index) || has_column(&column.name)
+                });
+            if self.name_redirects.contains_key(name) {
+                self.replaced_tables.insert((former_id, name.to_owned()), Arc::new(former));
+            }
+            if has_all_columns {
+                return;
+            }
+        }
+        let target = self.name_redirects.get(name).cloned();
+        for (source, _) in self.name_redirects.clone().iter().filter(|(_, next)| *next == name) {
+            match &target {
+                Some(target) => self.name_redirects.insert(source.clone(), target.clone()),
+                None => self.name_redirects.remove(source),
+            };
+        }
+    }
+
+    /// Returns the privilege id that the creation `id` has claimed, which all copies of a table share.
+    fn find_lineage_id(&self, id: TableId) -> TableId {
+        let creation = self.creations.get(&id);
+        creation.and_then(|creation| creation.entry.get_inherited_privilege_id()).unwrap_or(id)
+    }
+
+    /// Returns the relation that the creation `id` defines, also if it is dropped.
+    fn resolve_created_table(&self, id: TableId) -> Option<CatalogTable> {
+        self.resolve_table(id, self.creations.get(&id)?)
     }
 
     /// Returns the full name that `table` has last claimed, unless it is a view.

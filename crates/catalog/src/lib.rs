@@ -112,8 +112,10 @@ pub struct Catalog {
     names: NameClaims<TableId>,
     /// The new full name for each one that a rename has vacated, and that no table has taken since.
     name_redirects: OrdMap<String, String>,
-    /// The alterations that each table had when a rename last gave it the former name of another.
-    takeover_alterations: OrdMap<TableId, Arc<TableAlterations>>,
+    /// By privilege id, the columns that a table had when it took another table's name.
+    takeover_columns: OrdMap<TableId, former_identity::NamedColumns>,
+    /// By privilege id and former name, each renamed table as it was when another took that name.
+    replaced_tables: OrdMap<(TableId, String), Arc<CatalogTable>>,
     /// By the privilege id of a restored table.
     former_identities: OrdMap<TableId, Arc<FormerIdentity>>,
     alterations: OrdMap<TableId, Arc<TableAlterations>>,

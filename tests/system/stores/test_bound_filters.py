@@ -240,3 +240,29 @@ def test_copy_of_a_renamed_table_lists_no_sale(start_cluster, start_store):
     store.wait_until_forwarded()
     cluster.run_statements("ALTER TABLE sale_lines ALTER sale_id TYPE bigint")
     assert count_problems(cluster.connect()) == (0, 0)
+
+
+def test_row_leaves_the_copy_after_a_short_time_range(start_cluster, start_store):
+    cluster = start_sales_cluster(
+        start_cluster,
+        "CREATE TABLE offers (offer_id int, starts_at timestamptz, ends_at timestamptz)",
+        "CREATE PUBLICATION shop FOR TABLE offers WHERE (now() BETWEEN starts_at AND ends_at)",
+    )
+    till = start_store(cluster).connect()
+    cluster.run_statements(
+        "INSERT INTO offers VALUES (1, now(), now() + interval '15 seconds'), (2, now(), now() + interval '1 day')"
+    )
+    wait_for_rows(till, "SELECT offer_id FROM local.offers", [(2,)], timeout_seconds=180)
+
+
+@pytest.mark.xfail(strict=True, reason="a column that is renamed between two copies has no match")
+def test_filter_follows_a_column_that_is_renamed_between_two_copies(start_cluster, start_store):
+    cluster = start_sales_cluster(start_cluster, format_publication("store_id = current_store()"))
+    till = start_store(cluster).connect()
+    cluster.run_statements(
+        "ALTER TABLE sales ALTER sale_id TYPE bigint",
+        RENAME_COLUMN,
+        "ALTER TABLE sales ALTER sale_id TYPE int",
+        "INSERT INTO sales VALUES (3, 17)",
+    )
+    wait_for_rows(till, LOCAL_SALE_IDS, [(1,), (3,)], timeout_seconds=20)

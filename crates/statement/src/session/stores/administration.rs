@@ -235,6 +235,13 @@ impl Session {
             let published_name = names.map(PublicationEntry::get_published_name).exactly_one().ok();
             let published_name = published_name.filter(|known| *known != table.sql_name.name);
             let published_name = published_name.map(str::to_owned);
+            // A gateway of an earlier release would use the new name, and reject the stores' writes.
+            if published_name.is_some() && !self.node.replication.get_network().is_version_common(9)
+            {
+                return Err(SqlError::unsupported(format_args!(
+                    "listing the renamed table \"{name}\" again before all nodes are upgraded"
+                )));
+            }
             let (filter, binding) = match filter {
                 Some(filter) => Some(self.define_filter(table.clone(), filter.clone()).await),
                 None => None,

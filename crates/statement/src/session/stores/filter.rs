@@ -150,19 +150,19 @@ impl<'a> FilterBinder<'a> {
         Ok((format_expression(&expression)?, binding))
     }
 
-    /// Returns the filter with the stored `text`, which was defined on the table with `table_id`. One of an
-    /// earlier release has no `binding`.
+    /// Returns the filter with the stored `text`, which was defined on the table with the privilege id and the
+    /// full name in `listed_table`. One of an earlier release has no `binding`.
     pub fn resolve_filter(
         mut self,
         text: &str,
-        table_id: TableId,
+        listed_table: (TableId, &str),
         binding: Option<&FilterBinding>,
     ) -> SqlResult<Filter> {
         let mut expression = parser::parse_expression(text)?;
         let mut names = HashMap::new();
         for (pointer, name) in list_column_references(&expression) {
             names.extend(
-                self.find_column_name(&name, table_id, binding)?.map(|name| (pointer, name)),
+                self.find_column_name(&name, listed_table, binding)?.map(|name| (pointer, name)),
             );
         }
         let _ = ast::visit_expressions_mut(&mut expression, |part| {
@@ -202,7 +202,7 @@ impl<'a> FilterBinder<'a> {
     fn find_column_name(
         &self,
         name: &str,
-        table_id: TableId,
+        listed_table: (TableId, &str),
         binding: Option<&FilterBinding>,
     ) -> SqlResult<Option<String>> {
         let (catalog, table) = (&self.context.name_scope.catalog, self.table);
@@ -217,10 +217,12 @@ impl<'a> FilterBinder<'a> {
             Some(id) => table.schema.find_column_by_id(id),
             // A copy of the table has lost track of the column, whose name may mean another by now.
             None if catalog.trace_copied_columns(table).contains(&(id, None)) => None,
-            None => {
-                (catalog.find_last_column_name(table_id, id).as_deref().into_iter().chain([name]))
-                    .find_map(|name| catalog.match_column_name(table, name))
-            }
+            None => (catalog
+                .find_last_column_name(listed_table, id)
+                .as_deref()
+                .into_iter()
+                .chain([name]))
+            .find_map(|name| catalog.match_column_name(table, name)),
         };
         index.map(|index| Some(get_name(index))).ok_or_else(|| {
             let message = format!("column \"{name}\" is dropped, or has no certain match");
@@ -261,7 +263,7 @@ impl<'a> FilterBinder<'a> {
             match self.remove_time(condition, true)? {
                 None => self.filter.row_conditions.push(text),
                 Some(row_condition) => {
-                    self.filter.time_conditions.push(text);
+                    self.filter.time_conditions.extend(format_time_conditions(condition)?);
                     self.filter
                         .row_conditions
                         .extend(Some(row_condition).filter(|text| text != "true"));
@@ -335,6 +337,18 @@ impl<'a> FilterBinder<'a> {
             syntax::build_select(projection, syntax::parse_from_clause(&from)?, Some(condition))?;
         self.context.plan_query(&query, &[], Vec::new())
     }
+}
+
+/// Returns the text of `condition`, or of both comparisons if it is a `BETWEEN`. A feed evaluates each at two
+/// times, and would miss a range that starts and ends between them.
+fn format_time_conditions(condition: &Expr) -> SqlResult<Vec<String>> {
+    let format_operand = |operand| format_expression(operand).map(|text| format!("({text})"));
+    let Expr::Between { expr, negated: false, low, high } = syntax::strip_parentheses(condition)
+    else {
+        return Ok(vec![format_operand(condition)?]);
+    };
+    let (value, low, high) = (format_operand(expr)?, format_operand(low)?, format_operand(high)?);
+    Ok(vec![format!("({value} >= {low})"), format!("({value} <= {high})")])
 }
 
 /// Returns the conjunction of `conditions`, with the SQL `store_value` in place of `current_store()`.

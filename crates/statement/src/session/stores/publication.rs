@@ -62,7 +62,11 @@ impl PublicationEntry {
     ) -> SqlResult<SqlResult<Arc<Filter>>> {
         let Some(text) = &self.filter else { return Ok(Ok(Arc::default())) };
         let binder = FilterBinder::new(context, source, build_legacy_scope(context));
-        match binder.resolve_filter(text, self.table_id, self.binding.as_ref()) {
+        match binder.resolve_filter(
+            text,
+            (self.table_id, &self.name.to_string()),
+            self.binding.as_ref(),
+        ) {
             Ok(filter) => Ok(Ok(filter.into())),
             Err(error) if matches!(&error.state.0[..2], b"0A" | b"22" | b"3F" | b"42") => {
                 Ok(Err(build_invalid_filter_error(source, &error)))
