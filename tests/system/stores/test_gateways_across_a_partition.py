@@ -1,12 +1,13 @@
 """Two gateways that cannot reach each other take transactions of stores."""
 
 import os
+import shutil
 import threading
 
 import pytest
 from support.cluster import fetch_rows
-from support.connections import connect_with_token
-from support.shops import REJECTIONS, start_shop
+from support.connections import connect_with_token, poll_predicate
+from support.shops import REJECTIONS, TABLES, start_shop
 from support.stores import list_sale_ids, wait_for_rows, wait_until_complete
 
 
@@ -80,3 +81,39 @@ def test_deletion_does_not_reach_a_concurrent_row_of_another_store(start_cluster
     store.wait_until_forwarded()
     wait_until_complete(majority)
     assert fetch_rows(majority, "SELECT store_id FROM sales WHERE sale_id = 1") == [(18,)]
+
+
+@pytest.mark.xfail(strict=False, reason="an old disk does not know its later transactions")
+def test_sale_after_an_old_disk_is_not_visible_before_an_earlier_one(
+    start_cluster, start_store, tmp_path
+):
+    _, store, minority, _, _ = start_partitioned_shop(start_cluster, start_store)
+    store.kill()
+    old_disk = shutil.copytree(store.data_directory, tmp_path / "old_disk")
+    store.set_links(1)
+    store.start().execute("INSERT INTO sales VALUES (1, 17)")
+    store.wait_until_forwarded()
+    store.kill()
+    shutil.rmtree(store.data_directory)
+    shutil.copytree(old_disk, store.data_directory)
+    store.set_links(0)
+    store.start().execute("INSERT INTO sales VALUES (2, 17)")
+    assert not poll_predicate(lambda: list_sale_ids(minority) == [2], 30)
+
+
+@pytest.mark.xfail(strict=True, reason="a commit records at most 1,024 owners of a table")
+def test_update_of_many_owners_does_not_reach_a_concurrent_row(start_cluster, start_store):
+    publication = """CREATE PUBLICATION shop FOR TABLE items,
+        sales WHERE (current_store() IN (store_id, quantity))"""
+    cluster, store, minority, majority, till = start_partitioned_shop(
+        start_cluster, start_store, setup=(*TABLES, publication), grants=["INSERT, UPDATE ON sales"]
+    )
+    majority.execute("INSERT INTO sales VALUES (1, 18, 1, 'written by 18')")
+    till.execute("INSERT INTO sales SELECT id, 17, id FROM generate_series(1, 1100) AS id")
+    till.execute("UPDATE sales SET note = 'updated by 17'")
+    wait_for_rows(minority, "SELECT count(note) FROM sales", [(1100,)])
+    heal_partition(cluster, minority, majority)
+    store.wait_until_forwarded()
+    wait_until_complete(majority)
+    query = "SELECT store_id, note FROM sales WHERE sale_id = 1"
+    assert fetch_rows(majority, query) == [(18, "written by 18")]

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from support.cluster import fetch_rows, fetch_value, run_rumordb, wait_until
-from support.connections import capture_error, connect_with_token
+from support.connections import capture_error, connect_with_token, poll_predicate
 from support.network_faults import partition_cluster
 from support.node_states import count_nodes
 from support.stores import (
@@ -249,8 +249,12 @@ def test_failover_to_an_isolated_gateway_leaves_no_gap(start_cluster, add_store,
     wait_for_rows(office, "SELECT count(*) FROM sales", [(4,)])
 
 
+@pytest.mark.parametrize("has_copy_cut", [True, False])
 @pytest.mark.parametrize("granted_tables", ["sales", "payments"])
-def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, granted_tables):
+def test_gateway_that_lacks_ddl_rejects_nothing(
+    start_cluster, add_store, granted_tables, has_copy_cut
+):
+    """Without the cut of the local copy, the gateway learns of the DDL only from the sale."""
     cluster, store, _, till = start_shop(
         start_cluster, add_store, node_count=3, tables=granted_tables
     )
@@ -264,8 +268,12 @@ def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, grante
     )
     wait_for_rows(till, "SELECT count(tip) FROM local.sales", [(0,)])
     # A restarted store leaves the check of its privileges to the gateway until it has a receipt.
+    if not has_copy_cut:
+        store.wait_for_copy_updates(1)
     store.kill()
     store.set_links()
+    if not has_copy_cut:
+        (store.data_directory / "local_copy.state").unlink()
     till = store.start()
     till.execute("INSERT INTO sales (sale_id, store_id, item_id, tip) VALUES (1, 17, 1, 5)")
     # All links lead to n0, so that no other gateway's error replaces its error in system.outbox.
@@ -273,11 +281,13 @@ def test_gateway_that_lacks_ddl_rejects_nothing(start_cluster, add_store, grante
         link.target_address = store.links[0].target_address
     store.set_links(0, 1, 2)
 
+    refusals = ["which are needed because a transaction", *["this node lacks DDL"] * has_copy_cut]
+
     def has_gateway_answered():
         error = fetch_value(till, "SELECT error FROM system.outbox") or ""
-        return "this node lacks DDL" in error or count_problems(office) != (0, 0)
+        return any(text in error for text in refusals) or count_problems(office) != (0, 0)
 
-    wait_until(has_gateway_answered, TIMEOUT_SECONDS)
+    assert poll_predicate(has_gateway_answered, TIMEOUT_SECONDS), store.get_status()
     assert count_problems(office) == (0, 0)
     cluster.heal_partition()
     wait_for_rows(office, "SELECT sale_id, tip FROM sales", [(1, 5)])
