@@ -53,7 +53,9 @@ impl DecimalVector {
         if let Some(decimals) = array.as_primitive_opt::<Decimal256Type>() {
             return Self::remove_trailing_zeros(decimals);
         }
-        let scale = get_type_scale(array.data_type()).unwrap_or(0);
+        let data_type = array.data_type();
+        // A decimal with a negative scale has no such representation.
+        let scale = get_type_scale(data_type).or((!data_type.is_decimal()).then_some(0))?;
         Some(Self { unscaled: IntegerVector::from_array(array).ok()?, scale })
     }
 

@@ -11,7 +11,7 @@ use rumordb_sql::{RowSlice, check_allocation, split_by_size};
 use rumordb_types::SqlResult;
 
 /// The size that counts for each value besides its variable-length bytes.
-const FIXED_VALUE_BYTES: usize = 16;
+pub(super) const FIXED_VALUE_BYTES: usize = 16;
 
 /// Divides `batch` so that the conversion of each part takes little memory. The parts share its buffers.
 /// Fails with SQLSTATE 53200 if the process has no room for one row.

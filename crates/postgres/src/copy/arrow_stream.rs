@@ -2,20 +2,22 @@
 //!
 //! Each message is a continuation marker, the length of its metadata, the metadata and a body.
 //! Arrow's decoder allocates what the metadata declares, so that is checked before the decoder
-//! sees it: the memory of a batch must be proportional to the bytes that the client has sent.
+//! sees it: the memory of a batch must be proportional to the bytes that the client has sent,
+//! or be free.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
+use arrow::datatypes::{DataType, Field};
 use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
-use rumordb_sql::{assign_array, find_invalid_value};
+use rumordb_sql::{assign_array, check_allocation, find_invalid_value};
 use rumordb_statement::limits::{MAX_MESSAGE_BYTES, MAX_TRANSACTION_BYTES};
 use rumordb_statement::{ColumnMapping, CopyDecoder, refuse_features};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use super::arrow_sizes::split_shared_rows;
+use super::arrow_sizes::{FIXED_VALUE_BYTES, split_shared_rows};
 use super::{build_format_error, check_pending_size};
 
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
@@ -49,6 +51,9 @@ impl CopyDecoder for ArrowDecoder {
                     "{field_count} fields, expected {expected_count}"
                 )));
             }
+            let is_union = |field: &Field| matches!(field.data_type(), DataType::Union(..));
+            let has_union = batch.schema_ref().flattened_fields().into_iter().any(is_union);
+            refuse_features(&[(has_union, "an Arrow stream with unions")])?;
             for part in split_shared_rows(batch)? {
                 if !self.is_restore {
                     self.check_values(&part)?;
@@ -140,11 +145,20 @@ fn check_metadata(metadata: &[u8]) -> SqlResult<usize> {
     ])?;
     let Some(batch) = batch else { return Ok(body_length) };
     // Each column and each list of elements has a node.
-    let node_lengths = batch.nodes().into_iter().flatten().map(|node| node.length() as usize);
-    let row_count = node_lengths.fold(batch.length() as usize, usize::max);
+    let (mut row_count, mut null_count) = (batch.length() as usize, 0_usize);
+    for node in batch.nodes().into_iter().flatten() {
+        let length = node.length() as usize;
+        // Values of the type Null have no bytes until their conversion.
+        if node.null_count() == node.length() && length > 8 * body_length {
+            null_count = null_count.saturating_add(length);
+        } else {
+            row_count = row_count.max(length);
+        }
+    }
     if row_count > 8 * body_length {
         return Err(build_stream_error(format!("{row_count} rows in {body_length} bytes")));
     }
+    check_allocation(null_count.saturating_mul(FIXED_VALUE_BYTES))?;
     let buffer_lengths =
         batch.buffers().into_iter().flatten().map(|buffer| buffer.length() as usize);
     if buffer_lengths.fold(0, usize::saturating_add) > body_length {
