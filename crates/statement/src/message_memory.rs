@@ -47,6 +47,15 @@ impl MessageMemory {
     }
 }
 
+impl MessageShare {
+    /// Keeps only the share of the `buffered_length` bytes that a stalled client has sent.
+    pub fn shrink_to_buffer(&mut self, buffered_length: usize) {
+        let size = buffered_length.saturating_sub(MessageMemory::MAX_EXEMPT_BYTES).min(self.size);
+        self.memory.admitted_size.fetch_sub(self.size - size, Relaxed);
+        self.size = size;
+    }
+}
+
 impl Drop for MessageShare {
     fn drop(&mut self) {
         self.memory.admitted_size.fetch_sub(self.size, Relaxed);

@@ -5,8 +5,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pgwire::messages::copy::CopyData;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use rumordb_statement::limits::MAX_MESSAGE_BYTES;
@@ -28,6 +30,10 @@ const READ_BYTES: usize = 8 << 10;
 const BUFFER_BYTES: usize = 64 << 10;
 /// A buffer that has held more is freed after use, so that an idle connection needs little memory.
 const MAX_RETAINED_BYTES: usize = 8 << 10;
+/// A longer `CopyData` is read as several messages, so that it needs no share of memory.
+const COPY_PART_BYTES: usize = 256 << 10;
+/// The time in which a large message must grow by [`BUFFER_BYTES`] to keep its whole share.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A plain or encrypted socket.
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
@@ -105,13 +111,44 @@ impl Transport {
             if let Some(received) = self.decode_message()? {
                 return Ok(received);
             }
-            if let Some(total_length) = read_message_length(&self.input) {
-                if let Err(error) = self.admit_next_message(total_length).await {
-                    return Ok(self.reject_next_message(total_length, error));
+            match read_message_length(&self.input) {
+                None => self.fill_input().await?,
+                Some(total_length) if self.input[0] == COPY_DATA_TYPE => {
+                    self.fill_input_to(total_length.min(HEADER_BYTES + COPY_PART_BYTES)).await?
                 }
-                self.input.reserve(total_length.saturating_sub(self.input.len()));
+                Some(total_length) if total_length <= MessageMemory::MAX_EXEMPT_BYTES => {
+                    self.fill_input_to(total_length).await?
+                }
+                Some(total_length) => {
+                    if let Err(error) = self.buffer_large_message(total_length).await? {
+                        return Ok(self.reject_next_message(total_length, error));
+                    }
+                }
             }
-            self.fill_input().await?;
+        }
+    }
+
+    /// Reads the rest of the message at the start of `input`, unless it gets no share of memory.
+    async fn buffer_large_message(&mut self, total_length: usize) -> io::Result<SqlResult<()>> {
+        loop {
+            let admission = self.admit_next_message(total_length).await;
+            if admission.is_err() || self.input.len() >= total_length {
+                return Ok(admission);
+            }
+            self.input.reserve(total_length - self.input.len());
+            let length = total_length.min(self.input.len() + BUFFER_BYTES);
+            if let Ok(result) =
+                tokio::time::timeout(STALL_TIMEOUT, self.fill_input_to(length)).await
+            {
+                result?;
+                continue;
+            }
+            // The unwritten part of the buffer is not resident.
+            self.is_next_message_admitted = false;
+            if let Some(share) = &mut self.message_share {
+                share.shrink_to_buffer(self.input.len());
+            }
+            self.fill_input_to(length).await?;
         }
     }
 
@@ -125,11 +162,8 @@ impl Transport {
         self.message_share = None;
     }
 
-    /// A `COPY` reserves the memory of its data itself.
     async fn admit_next_message(&mut self, total_length: usize) -> SqlResult<()> {
         if let Some(memory) = &self.message_memory
-            && total_length > MessageMemory::MAX_EXEMPT_BYTES
-            && self.input[0] != COPY_DATA_TYPE
             && !self.is_next_message_admitted
         {
             self.message_share = None;
@@ -211,6 +245,28 @@ impl Transport {
         }
     }
 
+    /// Reads at least once, and until `input` has `length` bytes.
+    async fn fill_input_to(&mut self, length: usize) -> io::Result<()> {
+        self.input.reserve(length.saturating_sub(self.input.len()));
+        loop {
+            self.fill_input().await?;
+            if self.input.len() >= length {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Removes the first [`COPY_PART_BYTES`] of the next `CopyData`, and gives its rest a header.
+    fn split_copy_data(&mut self, total_length: usize) -> Option<Received> {
+        let part = self.input.get(HEADER_BYTES..HEADER_BYTES + COPY_PART_BYTES)?;
+        let message = CopyData::new(Bytes::copy_from_slice(part));
+        self.input.advance(COPY_PART_BYTES);
+        let mut header = &mut self.input[..HEADER_BYTES];
+        header.put_u8(COPY_DATA_TYPE);
+        header.put_u32((total_length - COPY_PART_BYTES - 1) as u32);
+        Some(Received::Message(PgWireFrontendMessage::CopyData(message)))
+    }
+
     fn decode_message(&mut self) -> io::Result<Option<Received>> {
         let skipped_now = self.skipped_byte_count.min(self.input.len());
         self.input.advance(skipped_now);
@@ -224,6 +280,8 @@ impl Transport {
             Some(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
         } else if message_type == FUNCTION_CALL_TYPE {
             Some(SqlError::unsupported("the protocol message FunctionCall"))
+        } else if message_type == COPY_DATA_TYPE && total_length > HEADER_BYTES + COPY_PART_BYTES {
+            return Ok(self.split_copy_data(total_length));
         } else if let Some(frame) = self.input.get(..total_length) {
             find_encoding_error(frame)
         } else {
