@@ -2,10 +2,12 @@
 //! match a newline, and where classes, cases and some escapes have other meanings than in `C.UTF-8`.
 
 use std::str::Chars;
+use std::sync::LazyLock;
 
 use itertools::Itertools;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use crate::cancellation::check_cancellation;
 use crate::functions::letter_case::{
     ALPHANUMERIC_CLASS, convert_to_lowercase, convert_to_uppercase,
 };
@@ -209,6 +211,8 @@ fn translate_class(characters: &mut Chars, options: &Options) -> SqlResult<Strin
     let is_negated = characters.as_str().starts_with('^') && characters.next().is_some();
     let mut members = String::new();
     while members.is_empty() || !characters.as_str().starts_with(']') {
+        check_cancellation()?;
+        check_allocation(members.len())?;
         let first = parse_class_member(characters, options)?;
         let rest = characters.as_str();
         let is_range =
@@ -258,9 +262,16 @@ fn parse_class_member(characters: &mut Chars, options: &Options) -> SqlResult<At
 }
 
 fn translate_range(first: char, last: char, options: &Options) -> String {
+    /// The characters that have another case, in ascending order, with their cases.
+    static CASES: LazyLock<Vec<(char, [char; 2])>> = LazyLock::new(|| {
+        let entries =
+            ('\0'..=LAST_CASED_CHARACTER).map(|character| (character, list_cases(character)));
+        entries.filter(|&(character, cases)| cases != [character; 2]).collect()
+    });
     let mut members = format!("{}-{}", escape_character(first), escape_character(last));
     if options.ignores_case {
-        let cases = (first..=last.min(LAST_CASED_CHARACTER)).flat_map(list_cases);
+        let entries = &CASES[CASES.partition_point(|entry| entry.0 < first)..];
+        let cases = entries.iter().take_while(|entry| entry.0 <= last).flat_map(|entry| entry.1);
         members.extend(cases.filter(|case| !(first..=last).contains(case)).unique());
     }
     members
