@@ -3,6 +3,7 @@
 //! Roles share cached plans, so a plan holds no decision. A check uses the node's newest catalog,
 //! never a transaction's own, so a revocation also applies to open transactions.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use rumordb_catalog::{
@@ -95,7 +96,7 @@ impl Session {
         }
         let named = relations.named.values().chain(&relations.body_relations).cloned().collect();
         let reads = QueryReads { system_readers, named, tables: relations.reads.clone() };
-        self.authorize_reads(&reads, |table| table)?;
+        self.authorize_reads(&reads, Cow::Borrowed)?;
         self.query_reads = Some(reads.into());
         Ok(())
     }
@@ -112,16 +113,25 @@ impl Session {
         let catalog = self.scope.catalog.as_deref().unwrap_or(&newest);
         self.authorize_reads(reads, |table| {
             let is_same = |other: &&Arc<CatalogTable>| other.privilege_id == table.privilege_id;
-            (catalog.find_relation(&table.name).filter(is_same))
-                .or_else(|| catalog.list_tables().find(is_same))
-                .unwrap_or(table)
+            let current = (catalog.find_relation(&table.name).filter(is_same))
+                .or_else(|| catalog.list_tables().find(is_same));
+            match (current, catalog.find_retired_generation(table.schema.id)) {
+                (Some(current), _) => Cow::Borrowed(current),
+                // The recycle bin has the last owner of a dropped table.
+                (None, Some(retired)) => {
+                    let mut dropped = table.clone();
+                    dropped.owner = retired.get_relation().owner;
+                    Cow::Owned(dropped)
+                }
+                (None, None) => Cow::Borrowed(table),
+            }
         })
     }
 
     fn authorize_reads<'a>(
         &self,
         reads: &'a QueryReads,
-        find_table: impl Fn(&'a Arc<CatalogTable>) -> &'a Arc<CatalogTable>,
+        find_table: impl Fn(&'a CatalogTable) -> Cow<'a, CatalogTable>,
     ) -> SqlResult<()> {
         for reader in &reads.system_readers {
             self.require_permission(
@@ -132,7 +142,7 @@ impl Session {
         }
         reads.named.iter().try_for_each(|table| self.require_schema_usage(table))?;
         reads.tables.iter().try_for_each(|(table, reader)| {
-            self.require_privilege_of(reader, find_table(table), Privilege::Select)
+            self.require_privilege_of(reader, &find_table(table), Privilege::Select)
         })
     }
 
