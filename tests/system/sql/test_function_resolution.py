@@ -89,3 +89,24 @@ def test_function_with_other_parameters_than_a_builtin_is_called(unprepared_conn
         "CREATE FUNCTION lower(a int, b int) RETURNS int LANGUAGE sql RETURN least(a, b)"
     )
     assert unprepared_connection.execute("SELECT lower(3, 2), lower('A')").fetchall() == [(2, "a")]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.FeatureNotSupported,
+    reason="the refusal of a built-in signature applies to every schema",
+)
+def test_function_with_a_builtin_signature_is_called_by_its_schema(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute("CREATE SCHEMA util")
+    connection.execute("CREATE FUNCTION util.age(date) RETURNS int LANGUAGE sql RETURN 7")
+    assert connection.execute("SELECT util.age(DATE '2000-01-01')").fetchall() == [(7,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a built-in function takes an untyped literal first"
+)
+def test_untyped_literal_selects_a_defined_function_of_text(start_cluster):
+    connection = start_cluster(node_count=1).connect()
+    connection.execute("CREATE FUNCTION log(text) RETURNS int LANGUAGE sql RETURN 7")
+    assert connection.execute("SELECT log('100')").fetchall() == [(7,)]
