@@ -10,7 +10,7 @@ use rumordb_types::CommitId;
 
 use super::Lane;
 use super::context::Context;
-use super::release::{DURABLE_REPLICA_COUNT, Release};
+use super::release::Release;
 use crate::batch::Batch;
 
 /// The limit, in windows of the pusher. It also covers the time until a frontier is durable.
@@ -49,10 +49,9 @@ impl BulkWindow {
     }
 }
 
-/// Returns whether each set has enough nodes up for a commit to become replicated.
+/// Returns whether all nodes of all sets are up. Otherwise a commit can also wait for a dependency
+/// at an unreachable node, which [`Release`] does not tell from a missing replica.
 fn can_replicate(context: &Context) -> bool {
-    context.topology.list_sets().all(|(_, set)| {
-        let up_nodes = set.nodes.iter().filter(|&&node| context.peers.states.is_up(node));
-        up_nodes.count() >= DURABLE_REPLICA_COUNT.min(set.nodes.len())
-    })
+    let mut nodes = context.topology.list_sets().flat_map(|(_, set)| set.nodes.iter());
+    nodes.all(|&node| context.peers.states.is_up(node))
 }
