@@ -22,7 +22,7 @@ use crate::storage::StorageOptions;
 
 const DIRECTORY: &str = "storage";
 const MANIFEST_PATH: &str = "storage/manifest";
-/// The parity of the manifest. It is read only once the directory has been set aside.
+/// The parity of the manifest. It is read once the directory has been set aside, or if no other replica exists.
 const PARITY_PATH: &str = "storage/ecc";
 
 /// Holds a numbered copy of the data directory for each replica or directory that was set aside.
@@ -212,6 +212,11 @@ impl FileStore {
         let encoded = self.read_optional_file(PARITY_PATH).ok()??;
         let parity: Parity = decode_value(&encoded, "the parity of the manifest").ok()?;
         parity.repair_contents(self.read_manifest().ok()?.unwrap_or_default())
+    }
+
+    /// Writes the result of [`Self::read_repaired_manifest`]. The parity stays, so a crash loses nothing.
+    pub fn write_repaired_manifest(&self, contents: &[u8]) -> SqlResult<()> {
+        Ok(self.file_system.replace_file(Path::new(MANIFEST_PATH), contents)?)
     }
 
     fn read_optional_file(&self, path: &str) -> SqlResult<Option<Vec<u8>>> {

@@ -98,6 +98,18 @@ impl Manifest {
         Self::read_from(files).ok().flatten().or_else(read_repaired)
     }
 
+    /// Replaces a damaged manifest if its parity repairs it, and returns whether it has.
+    pub fn repair_file(files: &FileStore) -> SqlResult<bool> {
+        let is_repair = |contents: &Vec<u8>| {
+            Self::read_from(files).is_err() && Self::decode_contents(contents).is_ok()
+        };
+        let Some(contents) = files.read_repaired_manifest().filter(is_repair) else {
+            return Ok(false);
+        };
+        files.write_repaired_manifest(&contents)?;
+        Ok(true)
+    }
+
     fn decode_contents(contents: &[u8]) -> SqlResult<Self> {
         let Some(&[version @ b'1'..=b'9', b'\n', ref encoded @ ..]) =
             contents.strip_prefix(FORMAT_NAME)

@@ -26,7 +26,7 @@ impl Storage {
     /// `partitions` that it lacks.
     ///
     /// If that directory is damaged and other nodes store the same partitions, its files move to
-    /// the directory `damaged`, and the replicas start empty.
+    /// the directory `damaged`, and the replicas start empty. Without such nodes, only a manifest is repaired.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         clock: Arc<dyn Clock>,
@@ -42,6 +42,13 @@ impl Storage {
                 let directory =
                     FileStore::new(file_system.clone(), &options).quarantine_directory()?;
                 tracing::error!(%error, ?directory, "set aside the damaged replicas of this node");
+                open()
+            }
+            Err(error)
+                if error.state == SqlState::DATA_CORRUPTED
+                    && Manifest::repair_file(&FileStore::new(file_system.clone(), &options))? =>
+            {
+                tracing::error!(%error, "repaired the manifest from its parity");
                 open()
             }
             result => result,

@@ -11,3 +11,6 @@
 **What remains.** A query that has already returned rows, and the scan inside a write, still fail.
 
 **Test.** `test_scan_of_a_damaged_page_continues_at_another_replica`, `test_scan_at_a_node_with_a_hung_disk_uses_another_replica`.
+
+**A wrong guess.** The first test failed once with `XX001` on a loaded machine, which suggested that the second attempt prefers its own node to slow ones. That build predated the commit that passes the avoidance to the query engine.
+With both other nodes paused for 2 s, the query waits and succeeds. After about 5 s it gives them up, and reports its own `XX001`.

@@ -129,9 +129,10 @@ fn manifest_of_a_later_version_is_refused() {
 }
 
 #[test]
-fn damaged_or_missing_manifest_of_the_only_replica_is_an_error() {
+fn damaged_or_missing_manifest_of_the_only_replica_is_an_error_without_its_parity() {
     let (node, schema) = (Node::start(1, Default::default()), build_schema(build_definition("t")));
     insert_row(&node, &schema, 1);
+    node.file_system.remove_file(Path::new("storage/ecc")).unwrap();
     let (path, length) = node.list_files("manifest").remove(0);
     node.file_system.open_file(&path).unwrap().write_all_at(b"damage", length / 2).unwrap();
     assert_eq!(node.open_storage().unwrap_err().state, SqlState::DATA_CORRUPTED);

@@ -1,0 +1,56 @@
+"""One flipped bit in a cluster of one node, which no peer can refill."""
+
+import time
+from pathlib import Path
+
+import pytest
+from support.cluster import get_node_paths, wait_until
+from support.connections import (
+    connect_with_token,
+    fetch_rows_or_sqlstate,
+    poll_until,
+    try_connect,
+)
+
+
+def flip_middle_bit(path):
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+
+
+@pytest.mark.parametrize("pattern", ["manifest", "ecc"])
+def test_single_node_repairs_its_manifest(start_cluster, spawn_node, pattern):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements(
+        "CREATE TABLE sales (id int PRIMARY KEY)",
+        "INSERT INTO sales SELECT generate_series(1, 100)",
+    )
+    time.sleep(3)
+    cluster.run_command("stop")
+    [path] = Path(cluster.nodes[0]["data_directory"], "storage").glob(pattern)
+    flip_middle_bit(path)
+    process = spawn_node(*get_node_paths(cluster, 0))
+    wait_until(lambda: process.poll() is not None or try_connect(cluster, 0))
+    assert process.poll() is None, "the node has refused to start"
+    reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 20) == [(100,)]
+
+
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+def test_single_node_answers_queries_after_damage_in_a_storage_log(start_cluster, spawn_node):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
+    writer = connect_with_token(cluster, 0)
+    for index in range(100):
+        writer.execute("INSERT INTO sales VALUES (%s)", [index])
+        time.sleep(0.02)
+    writer.execute("CALL rumordb.wait_until_visible()")
+    time.sleep(3)  # The commit log releases the commits.
+    cluster.kill_nodes()
+    paths = Path(cluster.nodes[0]["data_directory"], "storage").glob("*.log")
+    flip_middle_bit(max(paths, key=lambda path: path.stat().st_size))
+    spawn_node(*get_node_paths(cluster, 0))
+    wait_until(lambda: try_connect(cluster, 0))
+    reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 15) == [(100,)]
