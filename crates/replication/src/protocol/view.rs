@@ -511,6 +511,12 @@ impl View {
         self.states.is_up(node) && !self.stable.1.lagging.contains(node)
     }
 
+    /// Returns whether `node` lacks a published commit, and has lagged for seconds or since an outage.
+    pub fn is_outdated(&self, node: NodeId) -> bool {
+        self.newest.lagging.contains(node)
+            && (self.states.backlogged.contains(node) || self.states.returning.contains(node))
+    }
+
     /// Returns whether the replicas of this node have lagged for seconds, or since an outage.
     pub fn has_backlog(&self) -> bool {
         self.states.backlogged.contains(self.node)

@@ -33,8 +33,11 @@ impl TableSizes {
         for partition in &layout.partitions {
             let find_report = |node| replicas.get(node)?.get(&partition.id);
             let reports = partition.replicas.iter().filter_map(find_report);
-            let mut current_nodes =
-                partition.replicas.iter().filter(|&&node| view.holds_stable_cut(node));
+            // The stable frontier of a node that reconciles is as old as its own replicas.
+            let has_majority = reports.clone().count() > partition.replicas.len() / 2;
+            let mut current_nodes = partition.replicas.iter().filter(|&&node| {
+                view.holds_stable_cut(node) && (has_majority || !view.is_outdated(node))
+            });
             if current_nodes.find_map(find_report).is_none() {
                 let cause = &build_unreachable_error();
                 return Err(build_unavailable_error(&layout, "system.tables", partition.id, cause));
