@@ -12,7 +12,7 @@ use rumordb_replication::{CommitRequest, PreparedCommit, ReadPlan};
 use rumordb_storage::build_erasure;
 use rumordb_types::{
     Assignment, AssignmentAction, Cut, Mutation, MutationBody, NodeId, Operation, TableId,
-    TableSchema, Value,
+    TableSchema, Value, VersionVector,
 };
 
 use super::Run;
@@ -161,10 +161,10 @@ impl Run {
         let values =
             conflicts.flat_map(|found| [found.lost_values, found.winning_values]).flatten();
         let rows = read_rows(&self.cluster, plan, &CUSTOMER_SCHEMA, 0..CUSTOMER_COUNT).unwrap();
-        let shown_values: BTreeSet<_> = (values.filter(|named| named.column_name != "id"))
-            .map(|named| named.value)
-            .chain(rows.into_values().flat_map(|row| row.into_iter().skip(1)))
-            .collect();
+        let conflict_values: BTreeSet<_> =
+            values.filter(|named| named.column_name != "id").map(|named| named.value).collect();
+        let row_values: BTreeSet<_> =
+            rows.into_values().flat_map(|row| row.into_iter().skip(1)).collect();
         let visible = self.history.list_visible_writes(&self.cluster, plan).unwrap();
         let all_writes = self.customer_writes.as_ref().unwrap();
         let histories =
@@ -172,7 +172,7 @@ impl Run {
         let is_deletion = |write: &CustomerWrite| matches!(write.2, Operation::Delete { .. });
         let mut erased_count = 0;
         for writes in histories {
-            for (index, ..) in writes.iter().filter(|write| !is_deletion(write)) {
+            for (index, writer_token, _) in writes.iter().filter(|write| !is_deletion(write)) {
                 let commit = self.history.writes[*index].get_receipt().unwrap().id;
                 let is_seen = writes.iter().any(|(later, token, _)| {
                     let write = &self.history.writes[*later];
@@ -180,15 +180,30 @@ impl Run {
                         if write.is_ddl { &write.get_receipt().unwrap().token } else { token };
                     later != index && token.vector.contains_commit(commit)
                 });
-                let is_shown = shown_values.contains(&Value::Integer(*index as i64));
-                assert!(is_shown || is_seen, "the value {index} is lost silently");
-                // A void commit may have hidden the value from a deletion, which then lists it as a conflict.
-                let has_read_value = |Cut { vector, .. }: &Cut| {
-                    vector.contains_commit(commit)
-                        && self.cluster.seals.select_valid_commits(vector) == *vector
+                let value = Value::Integer(*index as i64);
+                let (is_in_conflict, is_in_row) =
+                    (conflict_values.contains(&value), row_values.contains(&value));
+                assert!(
+                    is_in_conflict || is_in_row || is_seen,
+                    "the value {index} is lost silently"
+                );
+                let deletions = writes.iter().filter(|later| is_deletion(later));
+                let mut deletion_vectors = (deletions.map(|(_, token, _)| &token.vector))
+                    .filter(|vector| vector.contains_commit(commit))
+                    .peekable();
+                assert!(
+                    !is_in_row || deletion_vectors.peek().is_none(),
+                    "the deleted value {index} is still in its row"
+                );
+                // A void commit that the writer has not seen may have hidden the value from a deletion,
+                // which then lists it as a conflict.
+                let has_read_value = |vector: &VersionVector| {
+                    let mut known_commits = self.cluster.seals.select_valid_commits(vector);
+                    known_commits.join(&writer_token.vector);
+                    known_commits.covers(vector)
                 };
-                if writes.iter().any(|later| is_deletion(later) && has_read_value(&later.1)) {
-                    assert!(!is_shown, "the deleted value {index} is still shown");
+                if deletion_vectors.any(has_read_value) {
+                    assert!(!is_in_conflict, "the deleted value {index} is still in a conflict");
                     erased_count += 1;
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rumordb_replication::WriteOrder;
-use rumordb_replication::protocol::{Lane, Request};
+use rumordb_replication::protocol::{Lane, Request, RequestId};
 use rumordb_replication::worker::Role;
 use rumordb_simulator::cluster::{Cluster, FailureDetector};
 use rumordb_simulator::history::{BASKET, History, LOAD};
@@ -137,10 +137,37 @@ fn a_slow_large_commit_delays_only_its_own_session_and_fails_no_read() {
         .unwrap();
 }
 
-/// A remote mirror would stay reachable, and may take over the commit in time.
 #[test]
 fn a_read_that_is_catching_up_fails_soon_after_its_source_becomes_unreachable() {
-    let (mut cluster, mut history) = start_with_near_mirrors(6);
+    let (mut cluster, id) = start_read_of_a_slow_load(start_with_near_mirrors(6));
+    cluster.partition_nodes(&cluster.list_region_nodes("r1"));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.responses[&id].0.as_ref().unwrap_err().state, SqlState::DATA_UNAVAILABLE);
+}
+
+/// The remote mirror stays reachable, and may take over the commit in time.
+#[test]
+fn a_read_that_is_catching_up_ends_soon_if_only_the_remote_mirror_stays_reachable() {
+    for seed in 1..=20 {
+        let (mut cluster, id) =
+            start_read_of_a_slow_load((Cluster::start(6, 3, seed), History::default()));
+        // A read waits for 120 s while a reachable node has its large commit, so the mirror must not be slow.
+        cluster.worker_delays.clear();
+        cluster.partition_nodes(&cluster.list_region_nodes("r1"));
+        cluster.run_for(10 * SECOND);
+        let response = cluster.responses.get(&id);
+        let state = response.map(|(result, _)| result.as_ref().err().map(|error| error.state));
+        assert!(
+            matches!(state, Some(None | Some(SqlState::DATA_UNAVAILABLE))),
+            "seed {seed}: {state:?}"
+        );
+    }
+}
+
+/// Returns the cluster and a read that has waited for 12 s for a load at a node of the region r1.
+fn start_read_of_a_slow_load(
+    (mut cluster, mut history): (Cluster, History),
+) -> (Cluster, RequestId) {
     cluster.worker_delays.insert((Lane::Bulk, Role::Read), 60 * SECOND);
     let index = history.start_write(&mut cluster, SHARED_NODE, &Cut::default(), LOAD);
     let vector = history.wait_for_outcome(&mut cluster, index).unwrap().token.vector;
@@ -153,9 +180,7 @@ fn a_read_that_is_catching_up_fails_soon_after_its_source_becomes_unreachable() 
     let id = cluster.send_request(FIRST, request);
     cluster.run_for(12 * SECOND);
     assert!(!cluster.responses.contains_key(&id));
-    cluster.partition_nodes(&cluster.list_region_nodes("r1"));
-    cluster.run_for(2 * SECOND);
-    assert_eq!(cluster.responses[&id].0.as_ref().unwrap_err().state, SqlState::DATA_UNAVAILABLE);
+    (cluster, id)
 }
 
 /// The link of the source fails for 5 s, at or after the deadline of the read.
