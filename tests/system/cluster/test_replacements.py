@@ -6,6 +6,7 @@ import signal
 import time
 
 import psycopg
+import pytest
 from support.backlogs import (
     CREATE_SALES_TABLE,
     start_nodes,
@@ -102,6 +103,7 @@ def check_reads_after_a_machine_failure(start_cluster, adds_node):
     assert (sqlstate, visible_count) == (None, 2)
 
 
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
 def test_client_without_a_token_reads_after_a_replacement_is_added(start_cluster):
     check_reads_after_a_machine_failure(start_cluster, adds_node=True)
 

@@ -48,8 +48,6 @@ pub(super) struct Peers {
     node: NodeId,
     /// The other nodes, nearest first.
     pub neighbors: Vec<NodeId>,
-    /// The members at the boot.
-    pub boot_members: NodeSet,
     pub states: NodeStates,
     /// Whether `states` changed since the last view.
     pub is_changed: bool,
@@ -63,7 +61,6 @@ impl Peers {
         let mut peers = Self {
             node,
             neighbors: Vec::new(),
-            boot_members: topology.list_nodes().collect(),
             states: NodeStates::default(),
             is_changed: true,
             is_isolated: false,

@@ -10,8 +10,6 @@ use crate::protocol::context::Context;
 
 /// A node that was down this long before another fell silent holds none of its unpublished commits.
 const EARLIER_OUTAGE_MARGIN: Duration = Duration::from_secs(10);
-/// The outage of a node that has never run is earlier than any other.
-const UNSTARTED_NODE_AGE: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// The age of an outage at one time. Its start may precede the zero of this node's clock.
 #[derive(Clone, Copy)]
@@ -60,18 +58,8 @@ impl Outages {
     }
 
     fn get_age(&self, context: &Context, node: NodeId) -> Duration {
-        if self.is_unstarted(context, node) {
-            return UNSTARTED_NODE_AGE;
-        }
         let outage = self.reported.get(&node).or(self.observed.get(&node));
         outage.map_or(Duration::ZERO, |outage| outage.age.saturating_add(context.now - outage.time))
-    }
-
-    /// Returns whether `node` was added during this boot, and has shown no sign of running.
-    fn is_unstarted(&self, context: &Context, node: NodeId) -> bool {
-        !context.peers.boot_members.contains(node)
-            && !self.contacted_nodes.contains(&node)
-            && context.topology.is_joining(node)
     }
 
     /// Returns whether `node` has taken no write since its last message.
@@ -102,7 +90,7 @@ impl Outages {
         let mut is_preferred = true;
         let mut nodes = context.topology.list_neighbors(writer);
         nodes.retain(|&node| {
-            let is_down = context.peers.is_down(node) || self.is_unstarted(context, node);
+            let is_down = context.peers.is_down(node);
             is_preferred &= is_down;
             (is_preferred || !is_down || self.get_age(context, node) < age_limit)
                 && report.is_none_or(|report| report.mirrors.contains(&node))
