@@ -2,11 +2,18 @@
 
 import pytest
 from support.cluster import fetch_rows
+from support.connections import fetch_rows_or_sqlstate
 from support.shops import start_shop
-from support.stores import wait_for_rows
+from support.stores import list_sale_ids, wait_for_rows
 
 UNAPPLIED = pytest.param(
     False, marks=pytest.mark.xfail(strict=True, reason="no other file knows of the entry")
+)
+MISSING = pytest.param(
+    "missing",
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no file of the outbox has the boot of the entry"
+    ),
 )
 
 
@@ -29,3 +36,51 @@ def test_sale_in_a_zeroed_last_file_is_rejected(start_cluster, start_store, is_a
     store.wait_until_forwarded()
     assert fetch_rows(office, "SELECT error_code FROM system.store_rejections") == [("XX001",)]
     wait_for_rows(till, "SELECT sale_id FROM local.sales", [(2,)])
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "truncated", MISSING])
+def test_sale_at_the_lost_end_of_the_outbox_is_rejected(start_cluster, start_store, damage):
+    _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
+    store.set_links()
+    till.execute("INSERT INTO sales VALUES (1, 17)")
+    path = max(store.data_directory.glob("outbox/0*"))
+    first_frame = path.read_bytes()
+    till.execute("INSERT INTO sales VALUES (2, 17)")
+    assert list_sale_ids(till, "local.sales") == [1, 2]
+    store.kill()
+    if damage == "missing":
+        path.unlink()
+    else:
+        byte_count = path.stat().st_size if damage == "zeroed" else 0
+        path.write_bytes(first_frame.ljust(byte_count, b"\0"))
+    till = store.start()
+    till.execute("INSERT INTO sales VALUES (3, 17)")
+    assert fetch_rows_or_sqlstate(till, "SELECT sale_id FROM local.sales") == "55000"
+    store.set_links(0)
+    store.wait_until_forwarded()
+    assert fetch_rows(office, "SELECT error_code FROM system.store_rejections") == [("XX001",)]
+    expected_rows = [(3,)] if damage == "missing" else [(1,), (3,)]
+    for connection, table in [(office, "sales"), (till, "local.sales")]:
+        wait_for_rows(connection, f"SELECT sale_id FROM {table} ORDER BY 1", expected_rows)
+
+
+def test_forwarded_sale_at_the_lost_end_of_the_outbox_is_not_rejected(start_cluster, start_store):
+    _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
+    store.set_links()
+    till.execute("INSERT INTO sales VALUES (1, 17)")
+    path = max(store.data_directory.glob("outbox/0*"))
+    first_frame = path.read_bytes()
+    till.execute("INSERT INTO sales VALUES (2, 17)")
+    assert list_sale_ids(till, "local.sales") == [1, 2]
+    store.set_links(0)
+    store.wait_until_forwarded()
+    store.kill()
+    for other_path in store.data_directory.glob("outbox/0*"):
+        other_path.unlink()
+    path.write_bytes(first_frame)
+    till = store.start()
+    till.execute("INSERT INTO sales VALUES (3, 17)")
+    store.wait_until_forwarded()
+    for connection, table in [(office, "sales"), (till, "local.sales")]:
+        wait_for_rows(connection, f"SELECT sale_id FROM {table} ORDER BY 1", [(1,), (2,), (3,)])
+    assert fetch_rows(office, "SELECT error_code FROM system.store_rejections") == []

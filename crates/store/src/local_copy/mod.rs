@@ -223,8 +223,8 @@ impl LocalCopy {
         let covered_sequences =
             self.outbox.get_released_sequence()..=self.outbox.get_last_sequence();
         // A restored outbox lacks entries that the tables have, and would reuse their sequences.
-        let has_applied_entry =
-            self.applied_entry_file.read_entry().is_none_or(|(boot_id, sequence)| {
+        let has_applied_entry = !self.outbox.has_lost_last_entries()
+            && self.applied_entry_file.read_entry().is_none_or(|(boot_id, sequence)| {
                 sequence <= self.outbox.get_released_sequence()
                     || self.outbox.find_boot_id(sequence) == Some(boot_id)
             });

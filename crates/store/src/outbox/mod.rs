@@ -62,6 +62,7 @@ pub struct Outbox {
     released_sequence: AtomicU64,
     /// The last entry that the local copy could not decode.
     damaged_sequence: AtomicU64,
+    has_lost_last_entries: bool,
     /// A cut that holds the removed entries, or [`UNKNOWN_CUT`]. It is `None` before the first removal.
     released_cut: Mutex<Option<String>>,
     /// The one-node cluster of the local copy, which shares the disk.
@@ -86,12 +87,14 @@ impl Outbox {
                 .insert(first_sequence, boot_id);
         }
         // The local copy applies only acknowledged entries, so a last file without them has lost them.
-        if let Some((boot_id, sequence)) =
-            AppliedEntryFile::open_existing(&*file_system).read_entry()
-            && empty_files.range(last_sequence + 1..).any(|(_, &id)| id == boot_id)
-        {
-            last_sequence = last_sequence.max(sequence);
-        }
+        let last_files =
+            files.last_key_value().into_iter().chain(empty_files.range(last_sequence + 1..));
+        let lost_entry = AppliedEntryFile::open_existing(&*file_system).read_entry().filter(
+            |&(boot_id, sequence)| {
+                sequence > last_sequence && last_files.into_iter().any(|(_, &id)| id == boot_id)
+            },
+        );
+        last_sequence = lost_entry.map_or(last_sequence, |(_, sequence)| sequence);
         // A later file starts after the entries that such a file has lost. They are listed as damaged.
         for (&first_sequence, &boot_id) in empty_files.range(..=last_sequence) {
             files.entry(first_sequence).or_insert(boot_id);
@@ -107,6 +110,7 @@ impl Outbox {
             released_sequence: released_sequence.into(),
             last_sequence: last_sequence.into(),
             damaged_sequence: 0.into(),
+            has_lost_last_entries: lost_entry.is_some(),
             file_system,
             files: files.into(),
             active_file: Mutex::default(),
@@ -139,6 +143,11 @@ impl Outbox {
     /// Returns the sequence up to which the entries are removed.
     pub(crate) fn get_released_sequence(&self) -> u64 {
         self.released_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the last file lacked applied entries at the start, as it does after damage or a restore.
+    pub(crate) fn has_lost_last_entries(&self) -> bool {
+        self.has_lost_last_entries
     }
 
     /// Returns the boot of the entry with `sequence`, if a file has that.

@@ -1,0 +1,24 @@
+# The lost end of the last outbox file was not reported
+
+## Found by
+
+A test of the fix for [a zeroed last file](zeroed-last-outbox-file.md) (by a model).
+
+## Symptom
+
+If the last file kept its first entries but lost later ones, or was missing, no rejection named the lost sales.
+
+## Cause
+
+The start compared `local_copy.applied` only with a last file that had no entry.
+
+## Fix
+
+The start also compares it with the last file that has entries. A restored outbox looks the same, so the store discards its local copy, as it does after any other restore of the outbox.
+The cluster rejects the lost entries with `XX001` unless it has them already.
+
+A missing last file remains unreported. That case cannot be told from an outbox that was restored across several boots, where the boots of the lost entries are unknown. No fix was built.
+
+## Tests
+
+`test_sale_at_the_lost_end_of_the_outbox_is_rejected`, whose case `missing` is an expected failure, and `test_forwarded_sale_at_the_lost_end_of_the_outbox_is_not_rejected`.
