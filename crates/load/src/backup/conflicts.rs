@@ -12,6 +12,8 @@ use crate::location::InputFile;
 
 /// The size of the conflicts in one transaction, unless a single one is larger.
 const TRANSACTION_BYTES: usize = 512 << 10;
+/// The size of the largest conflict whose call fits in a protocol message, also after its quotes are escaped.
+const MAX_CONFLICT_BYTES: usize = 15 << 20;
 const ROWS_PER_BATCH: usize = 64;
 
 /// Sends the statements of each transaction that restores some conflicts of `file`. It blocks.
@@ -31,6 +33,13 @@ pub(super) fn read_conflict_calls(
     for batch in batches {
         for row in list_rows(&batch?).with_context(|| format!("{path} has other columns"))? {
             let row_size = row.iter().map(String::len).sum::<usize>();
+            if row_size > MAX_CONFLICT_BYTES {
+                let [id, table_name, ..] = &row;
+                eprintln!(
+                    "warning: conflict {id} of table \"{table_name}\" exceeds {MAX_CONFLICT_BYTES} bytes and is not restored; its values stay in {path}"
+                );
+                continue;
+            }
             if byte_count + row_size > TRANSACTION_BYTES && !conflicts.is_empty() {
                 send_calls(std::mem::take(&mut conflicts))?;
                 byte_count = 0;

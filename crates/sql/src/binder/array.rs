@@ -107,7 +107,11 @@ impl Binder<'_> {
                 if elements.iter().any(|element| element.sql_type.to_arrow().is_list()) {
                     return build_unsupported_error("an array with several dimensions");
                 }
-                Ok(Some(elements))
+                if array.named {
+                    Ok(Some(elements))
+                } else {
+                    self.widen_elements(elements).map(Some)
+                }
             }
             ast::Expr::Cast { expr, data_type: data_type @ ast::DataType::Array(_), .. } => {
                 self.bind_cast_elements(expr, resolve_element_type(data_type)?, scope)
@@ -117,6 +121,19 @@ impl Binder<'_> {
                 Ok(Some(elements.into_iter().map(Typed::from_untyped).collect()))
             }
             _ => Ok(None),
+        }
+    }
+
+    /// Converts `elements` to their common type if that is a float or a time. Any other common type
+    /// changes no value, and need not have an array type.
+    fn widen_elements(&self, elements: Vec<Typed>) -> Result<Vec<Typed>> {
+        let mut types = elements.iter().map(|element| element.sql_type);
+        match types.try_fold(SqlType::Unknown, find_common_type) {
+            Some(common) if common.to_arrow().is_floating() || common.to_arrow().is_temporal() => {
+                let (values, common) = self.unify_values(elements, "ARRAY")?;
+                Ok(values.into_iter().map(|value| Typed::new(value, common)).collect())
+            }
+            _ => Ok(elements),
         }
     }
 

@@ -232,20 +232,10 @@ pub fn build_assigned_value(expression: Expr, target: ColumnType) -> Expr {
 }
 
 /// Gives the elements of `ARRAY[...]` their common type, which a cast of the constructor would not do.
-/// Literals and parameters alone take the type of that cast.
+/// The binder does that for a constructor without the keyword.
 fn unify_elements(expression: Expr) -> Expr {
-    let is_literal = |element: &Expr| matches!(element, Expr::Value(_));
     match strip_parentheses(&expression) {
-        Expr::Array(ast::Array { elem, .. }) if elem.len() > 1 && !elem.iter().all(is_literal) => {
-            let condition = Expr::value(ast::Value::Boolean(true));
-            Expr::Case {
-                case_token: ast::helpers::attached_token::AttachedToken::empty(),
-                end_token: ast::helpers::attached_token::AttachedToken::empty(),
-                operand: None,
-                conditions: vec![ast::CaseWhen { condition, result: expression }],
-                else_result: None,
-            }
-        }
+        Expr::Array(array) => Expr::Array(ast::Array { elem: array.elem.clone(), named: false }),
         _ => expression,
     }
 }
