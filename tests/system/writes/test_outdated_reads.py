@@ -1,0 +1,104 @@
+"""An earlier query of a long-lived connection causes no conflict for a value that it has not lost."""
+
+import pytest
+from support.cluster import fetch_rows, fetch_value
+from support.conflicts import fetch_lost_values
+from support.erasure import find_files, run_vacuum
+
+SECRET = "Secret Street 12"
+CREATE_CUSTOMERS = (
+    "CREATE TABLE customers (id int PRIMARY KEY, address text)",
+    "CREATE TABLE events (id int PRIMARY KEY)",
+    "INSERT INTO customers SELECT generate_series(1, 2000), 'Main Street'",
+)
+INSERT_CUSTOMER = f"INSERT INTO customers VALUES (5000, '{SECRET}')"
+
+
+def mark_failure(*values, name, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(*values, id=name, marks=mark)
+
+
+def start_with_customers(start_cluster, *statements):
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(*CREATE_CUSTOMERS, *statements)
+    return cluster, cluster.connect(), cluster.connect()
+
+
+def run_unrelated_requests(connection):
+    connection.execute("INSERT INTO events VALUES (1)")
+    connection.execute("SELECT * FROM events WHERE id = 1")
+
+
+def assert_deletion_is_erased(cluster, application, operator):
+    application.execute("DELETE FROM customers WHERE id = 5000")
+    warnings = run_vacuum(operator)
+    assert (fetch_lost_values(operator), warnings) == ([], [])
+    assert find_files(cluster, SECRET.encode()) == []
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        mark_failure(
+            "VACUUM FULL customers",
+            name="vacuum_full",
+            reason="After VACUUM FULL, the deletion of an unchanged row is a conflict.",
+        ),
+        pytest.param("VACUUM customers", id="control"),
+    ],
+)
+def test_unchanged_row_is_erased_after_a_copy_of_its_table(start_cluster, statement):
+    cluster, application, operator = start_with_customers(start_cluster, INSERT_CUSTOMER)
+    application.execute("SELECT * FROM customers WHERE id = 5000")
+    run_unrelated_requests(application)
+    operator.execute(statement)
+    assert_deletion_is_erased(cluster, application, operator)
+
+
+@pytest.mark.parametrize("query", ["TABLE customers", "SELECT * FROM customers WHERE id = 5000"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        mark_failure(
+            "VACUUM",
+            name="vacuum",
+            reason="After an erasure, a query counts for rows that were inserted later.",
+        ),
+        pytest.param("SELECT 1", id="control"),
+    ],
+)
+def test_row_that_was_inserted_after_a_query_is_erased(start_cluster, statement, query):
+    cluster, application, operator = start_with_customers(start_cluster)
+    application.execute(query)
+    run_unrelated_requests(application)
+    operator.execute(INSERT_CUSTOMER)
+    operator.execute("DELETE FROM customers WHERE id = 1")
+    operator.execute(statement)
+    assert_deletion_is_erased(cluster, application, operator)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        mark_failure(
+            "SELECT * FROM customers WHERE id = 1",
+            name="earlier_query",
+            reason="A connection keeps its earlier queries when it gets a newer token.",
+        ),
+        pytest.param("SELECT 1", id="control"),
+    ],
+)
+def test_client_that_passes_its_token_does_not_conflict_with_itself(start_cluster, statement):
+    _, first, second = start_with_customers(start_cluster)
+    token = ""
+    for connection, request in [
+        (first, statement),
+        (second, "UPDATE customers SET address = 'High Street' WHERE id = 1"),
+        (second, "SELECT * FROM customers WHERE id = 1"),
+        (first, "DELETE FROM customers WHERE id = 1"),
+    ]:
+        connection.execute(f"SET rumordb.session_token = '{token}'")
+        connection.execute(request)
+        token = fetch_value(connection, "SHOW rumordb.session_token")
+    assert fetch_rows(first, "SELECT kind, lost_values FROM system.conflicts") == []

@@ -1,0 +1,38 @@
+"""A lost update whose connection has written another column of the row in between."""
+
+import pytest
+from support.conflicts import fetch_lost_values
+from support.connections import connect_two_clients
+
+SETUP = """CREATE TABLE stock (id int PRIMARY KEY, quantity int, label text);
+    INSERT INTO stock SELECT generate_series(1, 10), 10, 'tea'"""
+UPDATE_LABEL = "UPDATE stock SET label = 'chai' WHERE id = 1"
+SCAN = "SELECT quantity + 1 FROM stock ORDER BY id DESC LIMIT 1"
+AGGREGATION = "SELECT count(*) FROM stock"
+HIDES_UPDATE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="After a write of any column, each later query of the table replaces the row's query.",
+)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param([UPDATE_LABEL, SCAN], id="limit", marks=HIDES_UPDATE),
+        pytest.param([UPDATE_LABEL, AGGREGATION], id="aggregation", marks=HIDES_UPDATE),
+        pytest.param(
+            [UPDATE_LABEL, "SELECT * FROM stock WHERE id > 5"], id="other_rows", marks=HIDES_UPDATE
+        ),
+        pytest.param([UPDATE_LABEL], id="control_write"),
+        pytest.param([SCAN, AGGREGATION], id="control_queries"),
+    ],
+)
+def test_query_without_the_row_hides_no_lost_update(start_cluster, statements):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("SELECT quantity FROM stock WHERE id = 1")
+    other.execute("UPDATE stock SET quantity = 7 WHERE id = 1")
+    other.execute("CALL rumordb.wait_until_visible()")
+    for statement in [*statements, "UPDATE stock SET quantity = 9 WHERE id = 1"]:
+        editor.execute(statement)
+    assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 7})]

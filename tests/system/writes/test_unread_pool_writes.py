@@ -1,0 +1,84 @@
+"""What a write that cannot read its rows has seen of the other connections of its node."""
+
+import pytest
+from support.conflicts import fetch_lost_values
+from support.connections import connect_with_token, pass_token
+from support.network_faults import heal_cluster, partition_cluster
+
+KEY_COUNT = 20
+CONDITION = f"id IN ({', '.join(map(str, range(KEY_COUNT)))})"
+INSERT = "INSERT INTO items VALUES " + ", ".join(f"({key}, 6)" for key in range(KEY_COUNT))
+
+
+def mark_failure(value, name, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(value, id=name, marks=mark)
+
+
+def start_with_cut_off_node(start_cluster):
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    cluster.create_roles("pool")
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, price int)",
+        "CREATE TABLE sales (id int PRIMARY KEY)",
+    )
+    observer = connect_with_token(cluster, 1)
+    partition_cluster(cluster, [0], connect_with_token(cluster, 0), observer)
+    return cluster, observer
+
+
+def list_lost_prices(connection):
+    return [values["price"] for _, values in fetch_lost_values(connection)]
+
+
+@pytest.mark.parametrize(
+    "connection_count",
+    [
+        mark_failure(2, "pool", "An unread write conflicts with its client's other connections."),
+        pytest.param(1, id="control"),
+    ],
+)
+def test_pool_deletes_its_own_rows_without_a_conflict(start_cluster, connection_count):
+    cluster, observer = start_with_cut_off_node(start_cluster)
+    pool = [cluster.connect(0, "pool") for _ in range(connection_count)]
+    pool[0].execute(INSERT)
+    pool[-1].execute(f"DELETE FROM items WHERE {CONDITION}")
+    heal_cluster(cluster, *pool)
+    assert fetch_lost_values(observer) == []
+
+
+@pytest.mark.parametrize(
+    "sets_token",
+    [
+        mark_failure(True, "own_token", "A token covers all earlier commits of its origin."),
+        pytest.param(False, id="control"),
+    ],
+)
+def test_own_token_hides_no_unread_value_of_another_client(start_cluster, sets_token):
+    cluster, observer = start_with_cut_off_node(start_cluster)
+    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+    first.execute(INSERT)
+    second.execute("INSERT INTO sales VALUES (1)")
+    if sets_token:
+        pass_token(second, second)
+    second.execute(f"UPDATE items SET price = 7 WHERE {CONDITION}")
+    heal_cluster(cluster, first, second)
+    assert list_lost_prices(observer) == [6] * KEY_COUNT
+
+
+@pytest.mark.parametrize(
+    "increment_count",
+    [
+        mark_failure(2, "two_increments", "Two increments displace the writer of the value."),
+        pytest.param(1, id="control"),
+    ],
+)
+def test_unread_value_is_listed_after_own_increments(start_cluster, increment_count):
+    cluster, observer = start_with_cut_off_node(start_cluster)
+    first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
+    first.execute(INSERT)
+    second.execute("INSERT INTO sales VALUES (1)")
+    for value in [*["price + 1"] * increment_count, "100"]:
+        second.execute(f"UPDATE items SET price = {value} WHERE {CONDITION}")
+    heal_cluster(cluster, first, second)
+    assert list_lost_prices(observer) == [6 + increment_count] * KEY_COUNT
