@@ -318,7 +318,14 @@ impl KeyState {
         action: &Action,
     ) -> bool {
         let tables = || commit.dependencies.rule.get_field::<CheckedInserts>();
-        matches!(action, Action::Insert | Action::BulkInsert | Action::InsertNew)
+        let may_insert = match action {
+            Action::Insert | Action::BulkInsert | Action::InsertNew => true,
+            Action::InsertIfAbsent => {
+                self.inserter.is_some_and(|inserter| !commit.has_seen(inserter))
+            }
+            _ => false,
+        };
+        may_insert
             && self.inserter != Some(commit.id)
             && tables().is_some_and(|tables| tables.0.contains(&schema.id))
     }

@@ -131,7 +131,10 @@ impl PendingCommit {
             let has_insert = match body {
                 MutationBody::Operations(operations) => {
                     is_conditional |= !operations.iter().all(is_insert);
-                    operations.iter().any(is_insert)
+                    operations.iter().any(|operation| {
+                        is_insert(operation)
+                            || matches!(operation, Operation::InsertIfAbsent { .. })
+                    })
                 }
                 MutationBody::Blocks(_) => true,
             };

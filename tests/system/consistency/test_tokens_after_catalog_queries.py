@@ -5,19 +5,14 @@ from support.cluster import fetch_value
 from support.connections import connect_with_token, fetch_rows_or_sqlstate, get_sqlstate
 from support.network_faults import partition_cluster
 
-KEEPS_TOKEN = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The statement records the unreachable cut of the token as read.",
-)
-
 
 @pytest.mark.parametrize(
     "statement",
     [
-        pytest.param("SELECT oid FROM pg_type WHERE oid = 23", id="catalog", marks=KEEPS_TOKEN),
-        pytest.param("TABLE system.conflicts", id="failed_conflict_query", marks=KEEPS_TOKEN),
-        pytest.param("SELECT rumordb.complete_until()", id="complete_until", marks=KEEPS_TOKEN),
+        pytest.param("SELECT oid FROM pg_type WHERE oid = 23", id="catalog"),
+        pytest.param("TABLE system.conflicts", id="failed_conflict_query"),
+        pytest.param("SELECT rumordb.complete_until()", id="complete_until"),
+        pytest.param("LOCK TABLE orders IN ACCESS SHARE MODE", id="lock"),
         pytest.param("TABLE orders", id="control"),
     ],
 )
@@ -41,15 +36,7 @@ def test_unreadable_token_does_not_fail_the_next_clients_of_a_pool(start_cluster
 @pytest.mark.parametrize(
     "requests",
     [
-        pytest.param(
-            ["COMMIT", "SHOW rumordb.session_token"],
-            id="separate_request",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="The connection has forgotten the unused token, and shows an earlier one.",
-            ),
-        ),
+        pytest.param(["COMMIT", "SHOW rumordb.session_token"], id="separate_request"),
         pytest.param(["COMMIT; SHOW rumordb.session_token"], id="control"),
     ],
 )

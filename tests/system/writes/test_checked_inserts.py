@@ -5,9 +5,6 @@ from support.cluster import fetch_value
 from support.conflicts import fetch_lost_values, run_transactions
 
 INSERT = "INSERT INTO counters VALUES (2, 1)"
-UNLISTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The second insert counts as a resend of the first."
-)
 STATEMENTS = {
     "limit": f"SELECT total FROM counters WHERE id = 2 LIMIT 1; {INSERT}",
     "constant": f"SELECT 1 FROM counters WHERE id = 2; {INSERT}",
@@ -22,7 +19,7 @@ STATEMENTS = {
 @pytest.mark.parametrize(
     "statement",
     [
-        *(pytest.param(text, id=name, marks=UNLISTED) for name, text in STATEMENTS.items()),
+        *(pytest.param(text, id=name) for name, text in STATEMENTS.items()),
         pytest.param(f"SELECT total FROM counters WHERE id = 2; {INSERT}", id="control"),
     ],
 )

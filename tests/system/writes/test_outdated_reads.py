@@ -40,11 +40,7 @@ def assert_deletion_is_erased(cluster, application, operator):
 @pytest.mark.parametrize(
     "statement",
     [
-        mark_failure(
-            "VACUUM FULL customers",
-            name="vacuum_full",
-            reason="After VACUUM FULL, the deletion of an unchanged row is a conflict.",
-        ),
+        pytest.param("VACUUM FULL customers", id="vacuum_full"),
         pytest.param("VACUUM customers", id="control"),
     ],
 )
@@ -60,11 +56,7 @@ def test_unchanged_row_is_erased_after_a_copy_of_its_table(start_cluster, statem
 @pytest.mark.parametrize(
     "statement",
     [
-        mark_failure(
-            "VACUUM",
-            name="vacuum",
-            reason="After an erasure, a query counts for rows that were inserted later.",
-        ),
+        pytest.param("VACUUM", id="vacuum"),
         pytest.param("SELECT 1", id="control"),
     ],
 )
@@ -102,3 +94,25 @@ def test_client_that_passes_its_token_does_not_conflict_with_itself(start_cluste
         connection.execute(request)
         token = fetch_value(connection, "SHOW rumordb.session_token")
     assert fetch_rows(first, "SELECT kind, lost_values FROM system.conflicts") == []
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        mark_failure(
+            "VACUUM",
+            name="vacuum",
+            reason="An earlier query stops counting once an erasure has discarded its cut.",
+        ),
+        pytest.param("SELECT 1", id="control"),
+    ],
+)
+def test_lost_update_is_listed_after_an_erasure(start_cluster, statement):
+    _, application, operator = start_with_customers(start_cluster)
+    application.execute("SELECT * FROM customers WHERE id = 2")
+    run_unrelated_requests(application)
+    operator.execute("UPDATE customers SET address = 'High Street' WHERE id = 2")
+    operator.execute("DELETE FROM customers WHERE id = 1")
+    operator.execute(statement)
+    application.execute("UPDATE customers SET address = 'Low Street' WHERE id = 2")
+    assert fetch_lost_values(operator) == [("concurrent_update", {"address": "High Street"})]

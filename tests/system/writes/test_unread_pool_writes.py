@@ -48,28 +48,33 @@ def test_pool_deletes_its_own_rows_without_a_conflict(start_cluster, connection_
 
 
 @pytest.mark.parametrize(
-    "sets_token",
+    "token_receiver",
     [
-        mark_failure(True, "own_token", "A token covers all earlier commits of its origin."),
-        pytest.param(False, id="control"),
+        mark_failure(
+            "other", "other_connection", "A token covers all earlier commits of its origin."
+        ),
+        pytest.param("same", id="own_token"),
+        pytest.param(None, id="control"),
     ],
 )
-def test_own_token_hides_no_unread_value_of_another_client(start_cluster, sets_token):
+def test_own_token_hides_no_unread_value_of_another_client(start_cluster, token_receiver):
     cluster, observer = start_with_cut_off_node(start_cluster)
     first, second = connect_with_token(cluster, 0), connect_with_token(cluster, 0)
     first.execute(INSERT)
     second.execute("INSERT INTO sales VALUES (1)")
-    if sets_token:
-        pass_token(second, second)
-    second.execute(f"UPDATE items SET price = 7 WHERE {CONDITION}")
-    heal_cluster(cluster, first, second)
+    writer = connect_with_token(cluster, 0) if token_receiver == "other" else second
+    if token_receiver:
+        pass_token(second, writer)
+    writer.execute(f"UPDATE items SET price = 7 WHERE {CONDITION}")
+    heal_cluster(cluster, first, writer)
     assert list_lost_prices(observer) == [6] * KEY_COUNT
 
 
 @pytest.mark.parametrize(
     "increment_count",
     [
-        mark_failure(2, "two_increments", "Two increments displace the writer of the value."),
+        pytest.param(2, id="two_increments"),
+        pytest.param(5, id="five_increments"),
         pytest.param(1, id="control"),
     ],
 )

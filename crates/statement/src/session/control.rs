@@ -278,7 +278,7 @@ impl Session {
         if is_local && !self.token.vector.covers(&cut.vector) {
             self.read_set.clear_reads();
         }
-        self.read_set.record_given_token(&cut.vector);
+        self.read_set.record_given_token(&cut.vector, &self.token.vector);
         self.separate_client(is_local);
         // The token carries all DDL that a node with a current disk may lack.
         self.catalog_sync.is_due |= self.join_token(&cut) && !self.node.replication.is_ready();
@@ -290,10 +290,10 @@ impl Session {
     /// Returns the value of the setting `name`. A commit or a cut is NULL before the first one.
     fn show_setting(&mut self, name: &str) -> SqlResult<Value> {
         let text = match name {
-            SESSION_TOKEN => {
-                let cut = self.node.replication.compact_cut(&self.token);
-                Some(encode_token(&self.node.token_key, &cut, &self.list_token_changes())?)
-            }
+            SESSION_TOKEN => Some(self.read_with_ended_token(|session| {
+                let cut = session.node.replication.compact_cut(&session.token);
+                encode_token(&session.node.token_key, &cut, &session.list_token_changes())
+            })?),
             LAST_COMMIT => self.read_set.get_last_commit().map(format_commit_id),
             LAST_CUT => self.last_cut.as_ref().map(format_vector),
             RESERVABLE_BYTES => {

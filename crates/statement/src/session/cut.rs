@@ -139,9 +139,22 @@ impl Session {
     pub(super) fn record_read(
         &mut self,
         cut: Cut,
-        mut notices: Vec<String>,
+        notices: Vec<String>,
         completeness: CutCompleteness,
     ) {
+        self.scoped_client.record_token_use();
+        self.fix_cut(cut, notices, completeness);
+    }
+
+    /// Fixes the cut of `plan` before any read. If the node may be unable to read it, the token stays unused.
+    pub(super) fn fix_unread_cut(&mut self, plan: ReadPlan) {
+        if self.node.replication.get_view().get_readable_cut().vector.covers(&plan.cut.vector) {
+            self.scoped_client.record_token_use();
+        }
+        self.fix_cut(plan.cut, plan.notices, plan.completeness);
+    }
+
+    fn fix_cut(&mut self, cut: Cut, mut notices: Vec<String>, completeness: CutCompleteness) {
         self.record_completeness(completeness);
         match self.transaction.cut {
             Some(_) => notices.extend_from_slice(&self.client_writes.cut_notices),
@@ -156,7 +169,6 @@ impl Session {
             }
         }
         self.join_token(&cut);
-        self.scoped_client.record_token_use();
         self.last_cut = Some(cut.vector.clone());
         self.transaction.cut = Some(cut);
         self.pin_cuts();

@@ -117,7 +117,7 @@ impl Session {
         tables.iter().try_for_each(|table| self.require_privileges(table, &[Privilege::Select]))?;
         self.refresh_token(ReadKind::Scan, &tables).await?;
         let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
-        self.record_read(read_plan.cut, read_plan.notices, read_plan.completeness);
+        self.fix_unread_cut(read_plan);
         Ok(Outcome::Completed("LOCK TABLE".to_owned()))
     }
 

@@ -20,6 +20,8 @@ pub(super) struct ScopedClient {
     before_set: Option<Box<SavedToken>>,
     /// The token before the first such `SET LOCAL` of the transaction.
     before_local_set: Option<Box<SavedToken>>,
+    /// The unused token of the last `SET LOCAL`. `SHOW` includes it until the next read, commit, `SET` or `RESET`.
+    ended_token: Option<Box<SavedToken>>,
 }
 
 /// The state of a session that the setting of a token changes.
@@ -36,7 +38,7 @@ impl ScopedClient {
 
     /// Records that the session has read or committed with its token, which therefore must not decrease.
     pub fn record_token_use(&mut self) {
-        (self.before_set, self.before_local_set) = (None, None);
+        (self.before_set, self.before_local_set, self.ended_token) = (None, None, None);
     }
 }
 
@@ -45,19 +47,16 @@ impl Session {
     /// the transaction.
     pub(super) fn separate_client(&mut self, is_local: bool) {
         self.leave_shared_client();
-        let save_token = || {
-            let (cut, catalog) = (self.token.clone(), self.token_catalog.clone());
-            let known_commits = self.missing_ddl.known_commits.clone();
-            Box::new(SavedToken { cut, catalog, known_commits })
-        };
+        let token = self.save_token();
         let scoped = &mut self.scoped_client;
+        scoped.ended_token = None;
         if is_local {
             self.scope.has_local_token = true;
-            scoped.before_local_set.get_or_insert_with(save_token);
+            scoped.before_local_set.get_or_insert(token);
         } else {
             scoped.after_transaction = None;
             let before_local_set = scoped.before_local_set.take();
-            scoped.before_set.get_or_insert_with(|| before_local_set.unwrap_or_else(save_token));
+            scoped.before_set.get_or_insert(before_local_set.unwrap_or(token));
         }
     }
 
@@ -68,6 +67,7 @@ impl Session {
             return;
         }
         if let Some(saved) = self.scoped_client.before_local_set.take() {
+            self.scoped_client.ended_token = Some(self.save_token());
             self.restore_token(*saved);
         }
         let client = self.scoped_client.after_transaction;
@@ -79,6 +79,7 @@ impl Session {
     /// Restores the identity of a new connection. With `is_local`, that ends with the transaction.
     pub(super) fn reset_client(&mut self, is_local: bool) {
         let scoped = &mut self.scoped_client;
+        scoped.ended_token = None;
         if is_local {
             self.scope.has_local_token = true;
         } else {
@@ -98,6 +99,22 @@ impl Session {
         self.ddl_history = Default::default();
         self.read_set.reset_session();
         (self.last_cut, self.last_usage, self.backup_layout) = Default::default();
+    }
+
+    /// Calls `read` while the token includes that of a `SET LOCAL` which has ended unused.
+    pub(super) fn read_with_ended_token<T>(&mut self, read: impl FnOnce(&Self) -> T) -> T {
+        let Some(ended) = &self.scoped_client.ended_token else { return read(self) };
+        let saved = self.save_token();
+        self.token.join(&ended.cut);
+        self.token_catalog.add_changes(ended.catalog.get_changes());
+        let result = read(self);
+        self.restore_token(*saved);
+        result
+    }
+
+    fn save_token(&self) -> Box<SavedToken> {
+        let (cut, catalog) = (self.token.clone(), self.token_catalog.clone());
+        Box::new(SavedToken { cut, catalog, known_commits: self.missing_ddl.known_commits.clone() })
     }
 
     fn restore_token(&mut self, SavedToken { cut, catalog, known_commits }: SavedToken) {

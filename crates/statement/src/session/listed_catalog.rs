@@ -33,7 +33,7 @@ impl Session {
             if let Ok(read_plan) = self.choose_read_plan(ReadKind::Scan).await
                 && is_sufficient(&read_plan.cut.vector)
             {
-                self.record_read(read_plan.cut, read_plan.notices, read_plan.completeness);
+                self.fix_unread_cut(read_plan);
             }
         }
         self.refresh_catalog().await?;

@@ -179,11 +179,16 @@ impl Session {
                 {
                     return Err(error.clone());
                 }
+                self.scoped_client.record_token_use();
             }
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices, output.completeness);
                 for (table, access) in bound.stored_tables.iter().zip(&accesses) {
                     self.read_set.record_query(&self.transaction, table, access.clone());
+                    // The result does not show which keys the query has looked for.
+                    if !self.read_set.is_statement_writing() {
+                        self.transaction.record_missing_row(table.schema.id);
+                    }
                 }
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);
@@ -439,11 +444,7 @@ impl Session {
         }
         if let Some(table) = &query.conflict_table {
             let read_plan = self.choose_read_plan(ReadKind::Scan).await?;
-            self.record_read(
-                read_plan.cut.clone(),
-                read_plan.notices.clone(),
-                read_plan.completeness,
-            );
+            self.fix_unread_cut(read_plan.clone());
             table.set_source(system::ConflictSource {
                 replication: self.node.replication.clone(),
                 read_plan,

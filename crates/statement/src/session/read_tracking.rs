@@ -76,7 +76,7 @@ impl Session {
         if mutation.is_some_and(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
             return;
         }
-        self.record_missing_rows(plan, index);
+        self.record_missing_rows(plan);
         let (assignments, recomputed_columns) = match plan {
             PlanKind::Modify(plan) => (plan.get_assignments(), &plan.recomputed_columns[..]),
             PlanKind::Insert(plan)
@@ -95,15 +95,13 @@ impl Session {
         self.read_set.record_write(&mut self.transaction, index, &write);
     }
 
-    /// Records whether the statement `plan`, whose first mutation has `index`, may have missed a row that
+    /// Records whether the statement `plan` may have missed a row that
     /// it computes a value from.
-    fn record_missing_rows(&mut self, plan: &PlanKind, index: usize) {
-        let has_written = self.transaction.writes.get_mutation_count() > index;
+    fn record_missing_rows(&mut self, plan: &PlanKind) {
         let table = match plan {
             PlanKind::Merge(plan) => &plan.table,
             PlanKind::Modify(plan)
-                if plan.get_assignments().iter().any(|plan| plan.get_expression().is_some())
-                    && (!has_written || !self.client_writes.unanswered_nodes.is_empty()) =>
+                if plan.get_assignments().iter().any(|plan| plan.get_expression().is_some()) =>
             {
                 &plan.table
             }

@@ -35,7 +35,7 @@ impl Session {
         let relations = [&query.stored_tables[..], &query.relations.views].concat();
         self.refresh_token(ReadKind::Scan, &relations).await?;
         let plan = self.choose_read_plan(ReadKind::Scan).await?;
-        self.record_read(plan.cut, plan.notices, plan.completeness);
+        self.fix_unread_cut(plan);
         Ok(())
     }
 

@@ -7,8 +7,8 @@ use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    ColumnDefinition, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, SqlError,
-    SqlResult, SqlState, TableSchema, Value, VersionVector,
+    ColumnDefinition, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, RetryReason,
+    SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
@@ -29,7 +29,7 @@ impl Selections {
         earlier_reads: &mut EarlierReads,
     ) -> (Option<VersionVector>, ValueSources) {
         self.record_absent_keys(mutations);
-        earlier_reads.set_repeated_increments(self.list_repeated_increments(mutations));
+        earlier_reads.add_repeated_increments(self.list_repeated_increments(mutations));
         // A write that was accepted without reading has seen the token.
         let current_cut = &transaction_cut.unwrap_or(token).vector;
         let cut = self.find_selection_cut(reader, current_cut, mutations, earlier_reads).await;
@@ -58,26 +58,32 @@ impl Selections {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
         }
         let mut is_readable = true;
-        for Selection { cut, .. } in selections {
+        for selection @ Selection { cut, .. } in &selections {
             if earlier_reads.is_full() {
                 break;
             }
             // One of the session's own commits may be a copy, which has passed on the values of others.
             let extended_cut = match self.copied_tables.is_empty() {
-                true => self.writes.extend_cut(VersionVector::clone(&cut)),
-                false => VersionVector::clone(&cut),
+                true => self.writes.extend_cut(VersionVector::clone(cut)),
+                false => VersionVector::clone(cut),
             };
             let max_count = MAX_ENTRY_COUNT + 1;
             if is_readable
-                && let Ok(columns) =
-                    self.list_changed_columns(reader, &cut, current_cut, mutations, max_count).await
+                && let Ok(columns) = self
+                    .list_changed_columns(reader, selection, current_cut, mutations, max_count)
+                    .await
             {
-                let build_value = |(row, column)| ReadValue { row, column, own_increment: None };
+                // The comparison of a value that the session has set ignores its later increments.
+                let build_value = |cell @ (row, column)| {
+                    let increment = self.writes.last_increments.get(&cell).copied();
+                    let is_set = self.writes.find_write_time(row, column).is_some();
+                    ReadValue { row, column, own_increment: increment.filter(|_| is_set) }
+                };
                 let values = columns.into_iter().map(build_value).collect();
-                earlier_reads.add_values(&cut, &extended_cut, values);
+                earlier_reads.add_values(cut, &extended_cut, values);
             } else {
                 is_readable = false;
-                let values = self.list_selected_values(&cut, mutations).take(max_count);
+                let values = self.list_selected_values(cut, mutations).take(max_count);
                 earlier_reads.add_values(&extended_cut, &extended_cut, values.collect());
             }
         }
@@ -110,7 +116,7 @@ impl Selections {
         {
             for selection in self.list_selections(mutation) {
                 match self
-                    .list_changed_columns(reader, &selection.cut, &cut.vector, mutation, usize::MAX)
+                    .list_changed_columns(reader, &selection, &cut.vector, mutation, usize::MAX)
                     .await
                 {
                     Ok(columns) => sources.changed_values.extend(columns),
@@ -122,16 +128,16 @@ impl Selections {
     }
 
     /// Returns the rows and columns in which another session has changed, up to `current_cut`, a value that was
-    /// selected at `selection_cut` and that `mutations` overwrite. The search ends once it has `row_count` entries.
+    /// selected by `selection` and that `mutations` overwrite. The search ends once it has `row_count` entries.
     async fn list_changed_columns(
         &mut self,
         reader: &impl RowReader,
-        selection_cut: &Arc<VersionVector>,
+        selection: &Selection,
         current_cut: &VersionVector,
         mutations: &[Mutation],
         row_count: usize,
     ) -> SqlResult<Vec<(RowId, ColumnId)>> {
-        let mut rows = Vec::new();
+        let (mut rows, selection_cut) = (Vec::new(), &selection.cut);
         if selection_cut.covers(current_cut) {
             return Ok(rows);
         }
@@ -141,18 +147,15 @@ impl Selections {
             // The update and the upsert of a refreshed row can be in different chunks.
             let has_upsert = operations.iter().any(is_upsert);
             for chunk in operations.chunks(KEYS_PER_READ) {
-                let is_selected =
-                    |operation: &&Operation| self.is_selected_at(selection_cut, schema, operation);
                 let list_values = |operation: &Operation| {
-                    (
-                        operation.iter_key(schema).cloned().collect(),
-                        self.list_replaced_columns(schema, operation),
-                    )
+                    let columns = self.list_selected_columns(selection_cut, schema, operation);
+                    (!columns.is_empty())
+                        .then(|| (operation.iter_key(schema).cloned().collect(), columns))
                 };
-                let mut values = chunk.iter().filter(is_selected).map(list_values).collect_vec();
+                let mut values = chunk.iter().filter_map(list_values).collect_vec();
                 let cuts = [VersionVector::clone(selection_cut), current_cut.clone()];
                 // The query has not selected a row that was inserted later, but an upsert can rely on its absence.
-                self.retain_values(
+                let comparison = self.retain_values(
                     reader,
                     schema,
                     &mut values,
@@ -162,8 +165,14 @@ impl Selections {
                         Some(old) => old.checked_add(own_amount) != new.and_then(convert_to_exact),
                         None => (old.is_some() || has_upsert) && old != new,
                     },
-                )
-                .await?;
+                );
+                match comparison.await {
+                    // That cut stays unreadable, so each later deletion would be a conflict that prevents an erasure.
+                    Err(error) if is_cut_discarded(&error) && !self.is_recent(selection) => {
+                        continue;
+                    }
+                    result => result?,
+                }
                 for CommitId { origin, sequence } in self.writes.unlisted_commits.clone() {
                     let cuts = [sequence - 1, sequence].map(|end| {
                         let mut cut = current_cut.clone();
@@ -213,7 +222,8 @@ impl Selections {
             if self.copied_tables[&source.id] {
                 let message =
                     format!("the source of the copy of table \"{}\" is purged", source.name);
-                return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+                return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+                    .with_retry_reason(RetryReason::DiscardedTable));
             }
             let keys = indices.iter().map(|&index| keys[index].clone()).collect_vec();
             let (rows, _reservation) = reader.read_rows(source, &keys, &cuts[0]).await?;
@@ -241,6 +251,11 @@ impl Selections {
         values.retain(|(_, columns)| !columns.is_empty());
         Ok(())
     }
+}
+
+/// Returns whether a read has failed with `error` because replicas have discarded the rows of its cut.
+fn is_cut_discarded(error: &SqlError) -> bool {
+    matches!(error.retry_reason, Some(RetryReason::DiscardedRows | RetryReason::DiscardedTable))
 }
 
 /// Returns `row` of `source` with the columns of its copy `target`.

@@ -46,9 +46,11 @@ impl EarlierReads {
         }
     }
 
-    /// Sets the selected values that the commit increments, and that the session has incremented before.
-    pub fn set_repeated_increments(&mut self, values: impl Iterator<Item = ReadValue>) {
-        self.repeated_increments = values.unique().take(MAX_INCREMENT_COUNT).sorted().collect();
+    /// Adds selected or unread values that the commit increments, and that the session has incremented before.
+    pub fn add_repeated_increments(&mut self, values: impl Iterator<Item = ReadValue>) {
+        let values = std::mem::take(&mut self.repeated_increments).into_iter().chain(values);
+        let values = values.unique_by(|value| (value.row, value.column));
+        self.repeated_increments = values.take(MAX_INCREMENT_COUNT).sorted().collect();
     }
 
     pub fn is_full(&self) -> bool {

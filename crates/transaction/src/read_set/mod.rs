@@ -97,9 +97,11 @@ impl ReadSet {
         (self.selections, self.returned_rows) = Default::default();
     }
 
-    /// Records that the client has set a token with `commits`.
-    pub fn record_given_token(&mut self, commits: &VersionVector) {
-        self.unread_rows.given_commits.join(commits);
+    /// Records that the client has set a token with `commits`, while the session had `own_commits`.
+    pub fn record_given_token(&mut self, commits: &VersionVector, own_commits: &VersionVector) {
+        let added =
+            commits.iter().filter(|&(origin, last)| last > own_commits.get_sequence(origin));
+        self.unread_rows.given_commits.join(&added.collect());
     }
 
     /// Forgets all reads and the last commit, as for a new session.

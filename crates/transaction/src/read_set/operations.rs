@@ -2,7 +2,7 @@
 
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    ColumnId, Mutation, MutationBody, Operation, TableId, TableSchema, UpsertBranch,
+    Assignment, ColumnId, Mutation, MutationBody, Operation, TableId, TableSchema, UpsertBranch,
 };
 
 /// A table and the hash of a primary key.
@@ -56,5 +56,15 @@ pub(super) fn overwrites_column(operation: &Operation, column: ColumnId) -> bool
                 .any(|assigned| assigned.column == column && !assigned.action.is_increment())
         }
         _ => overwrites_values(operation),
+    }
+}
+
+/// Returns the assignments of `operation`, which only an update and an upsert have.
+pub(super) fn get_assignments(operation: &Operation) -> &[Assignment] {
+    match operation {
+        Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
+            assignments
+        }
+        _ => &[],
     }
 }

@@ -58,8 +58,10 @@ pub(super) struct OwnWrites {
 #[derive(Default)]
 pub(super) struct LastWrite {
     pub time: Duration,
-    /// Whether it has set a value, and so knows more of the row than its earlier queries have shown.
+    /// Whether it has ever set a value, and so knows more of the row than its earlier queries have shown.
     pub has_overwrite: bool,
+    /// The time of the last write of each column, except for increments. `None` stands for all.
+    column_times: Vec<(Option<ColumnId>, Duration)>,
     /// The columns with entries in [`OwnWrites`].
     columns: Vec<ColumnId>,
 }
@@ -111,13 +113,22 @@ impl OwnWrites {
     pub(super) fn remove_values(&mut self, row: RowId) {
         self.rows.remove(&row);
         self.computed_assignments.remove(&row);
-        let last_write = self.last_writes.get_mut(&row);
-        for column in last_write.map(|write| std::mem::take(&mut write.columns)).unwrap_or_default()
-        {
+        let Some(last_write) = self.last_writes.get_mut(&row) else { return };
+        last_write.column_times.clear();
+        for column in std::mem::take(&mut last_write.columns) {
             self.amounts.remove(&(row, column));
             self.last_increments.remove(&(row, column));
             self.last_computations.remove(&(row, column));
         }
+    }
+
+    /// Returns the time of the session's last write of `column` in `row` that is no increment, if it has set that value.
+    pub(super) fn find_write_time(&self, row: RowId, column: ColumnId) -> Option<Duration> {
+        self.rows.get(&row).filter(|columns| contains_column(columns, column))?;
+        let last_write = self.last_writes.get(&row)?;
+        let times = last_write.column_times.iter();
+        let times = times.filter(|(written, _)| written.is_none_or(|written| written == column));
+        Some(times.map(|(_, time)| *time).max().unwrap_or(last_write.time))
     }
 
     fn add_row(
@@ -138,9 +149,14 @@ impl OwnWrites {
             self.recent_rows.push(row);
         }
         match operation {
-            _ if inserts_row(operation) => columns.push(None),
-            Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. } => {
+            Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. }
+                if !inserts_row(operation) =>
+            {
                 for assignment @ Assignment { column, action } in assignments {
+                    if !action.is_increment() {
+                        last_write.column_times.retain(|(written, _)| *written != Some(*column));
+                        last_write.column_times.push((Some(*column), now));
+                    }
                     if !last_write.columns.contains(column) {
                         last_write.columns.push(*column);
                     }
@@ -177,11 +193,23 @@ impl OwnWrites {
                     }
                 }
             }
-            _ => columns.push(None),
+            _ => {
+                columns.push(None);
+                last_write.column_times = vec![(None, now)];
+            }
         }
         columns.sort_unstable();
         columns.dedup();
-        (last_write.time, last_write.has_overwrite) = (now, !columns.is_empty());
+        last_write.time = now;
+        last_write.has_overwrite |= !columns.is_empty();
+        // A column that the session has set is compared with a later query, which may have shown any of its increments.
+        for &column in last_write.columns.iter().filter(|&&column| contains_column(columns, column))
+        {
+            self.amounts.remove(&(row, column));
+        }
+        if let Some(computed) = self.computed_assignments.get_mut(&row) {
+            computed.retain(|assignment| !contains_column(columns, assignment.column));
+        }
     }
 
     /// Returns `cut` with the runs of commits that directly follow it.
@@ -213,4 +241,9 @@ impl OwnWrites {
             self.unlisted_commits.truncate(MAX_UNLISTED_COMMIT_COUNT);
         }
     }
+}
+
+/// Returns whether `columns`, an entry of [`OwnWrites::rows`], includes `column`.
+fn contains_column(columns: &[Option<ColumnId>], column: ColumnId) -> bool {
+    columns.contains(&None) || columns.contains(&Some(column))
 }

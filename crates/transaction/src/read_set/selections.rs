@@ -522,31 +522,34 @@ impl Selections {
         !is_empty
     }
 
-    /// Returns the indices of the columns that `operation` overwrites, except those that the session
-    /// is known to have written since its queries.
-    pub fn list_replaced_columns(&self, schema: &TableSchema, operation: &Operation) -> Vec<usize> {
+    /// Iterates over the indices of the columns that `operation` overwrites, each with the time of the
+    /// session's last write if it has set that column since the query of [`Self::find_latest_selection`].
+    fn list_overwritten_columns(
+        &self,
+        schema: &TableSchema,
+        operation: &Operation,
+    ) -> impl Iterator<Item = (usize, Option<Duration>)> {
         let row = identify_row(schema, operation);
-        let written = self.writes.rows.get(&row).filter(|_| !self.is_reselected(row));
-        let written = written.map_or(&[][..], Vec::as_slice);
-        schema
-            .columns
-            .iter()
-            .positions(|column| {
-                overwrites_column(operation, column.id)
-                    && !written.contains(&None)
-                    && !written.contains(&Some(column.id))
-            })
-            .collect()
+        let is_reselected = self.is_reselected(row);
+        let columns = schema.columns.iter().enumerate();
+        columns.filter(|(_, column)| overwrites_column(operation, column.id)).map(
+            move |(index, column)| {
+                (index, self.writes.find_write_time(row, column.id).filter(|_| !is_reselected))
+            },
+        )
     }
 
-    /// Returns the query from which the client may last have learned the values of `row`. That is the latest
-    /// one that has returned it, or else the earliest that may have, or else an aggregation. The session's
-    /// assignment to the row ranks the queries before it lowest.
-    fn find_latest_selection(&self, row @ (table, key_hash): RowId) -> Option<&Selection> {
+    /// Returns the query from which the client may last have learned the values of `row` that it has not set since.
+    fn find_latest_selection(&self, row: RowId) -> Option<&Selection> {
+        self.list_candidate_selections(row).next()
+    }
+
+    /// Iterates over the latest query that has returned `row`, then those that may have, and then an aggregation.
+    fn list_candidate_selections(
+        &self,
+        row @ (table, key_hash): RowId,
+    ) -> impl Iterator<Item = &Selection> {
         let last_write = self.writes.last_writes.get(&row);
-        let is_current = |selection: &&Selection| {
-            last_write.is_none_or(|write| !write.has_overwrite || selection.time > write.time)
-        };
         let list_scans = |is_exact: bool| {
             let scans = self.keyed_scans.iter().filter(move |(scanned, keys, _)| {
                 *scanned == table && keys.is_exact() == is_exact && keys.may_contain_key(key_hash)
@@ -567,11 +570,8 @@ impl Selections {
             Some(write) if write.has_overwrite => (None, evicted),
             _ => (evicted, None),
         };
-        let list_candidates = || {
-            let candidates = exact.into_iter().chain(early_evicted).chain(list_scans(false));
-            candidates.chain(late_evicted).chain(table_scan)
-        };
-        list_candidates().find(is_current).or_else(|| list_candidates().next())
+        let candidates = exact.into_iter().chain(early_evicted).chain(list_scans(false));
+        candidates.chain(late_evicted).chain(table_scan)
     }
 
     /// Iterates over the selected values that `mutations` increment, each with the session's last increment.
@@ -598,8 +598,37 @@ impl Selections {
         })
     }
 
-    /// Returns the latest query that has selected a value which `operation` overwrites.
+    /// Returns the first query of [`Self::list_column_sources`].
     fn find_selection(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
+        self.list_column_sources(schema, operation).next().map(|(selection, _)| selection)
+    }
+
+    /// Iterates over the queries that have selected values which `operation` overwrites, each with the indices
+    /// of those columns. For a column that the session has set, only a query after its last write counts.
+    fn list_column_sources(
+        &self,
+        schema: &TableSchema,
+        operation: &Operation,
+    ) -> impl Iterator<Item = (&Selection, Vec<usize>)> {
+        let sources = self.find_row_source(schema, operation).map(|row_source| {
+            let columns = self.list_overwritten_columns(schema, operation).collect_vec();
+            let first_time = columns.iter().filter_map(|(_, time)| *time).min();
+            let later_source = first_time.and_then(|first_time| {
+                let mut candidates =
+                    self.list_candidate_selections(identify_row(schema, operation));
+                let source = candidates.find(|selection| selection.time > first_time)?;
+                let earlier =
+                    columns.iter().filter(|(_, time)| time.is_some_and(|time| time < source.time));
+                Some((source, earlier.map(|(index, _)| *index).collect_vec()))
+            });
+            let unwritten = columns.iter().filter(|(_, time)| time.is_none());
+            [Some((row_source, unwritten.map(|(index, _)| *index).collect_vec())), later_source]
+        });
+        sources.into_iter().flatten().flatten().filter(|(_, columns)| !columns.is_empty())
+    }
+
+    /// Returns the latest query of the row of `operation`, unless the transaction has read that row itself.
+    fn find_row_source(&self, schema: &TableSchema, operation: &Operation) -> Option<&Selection> {
         let (table, key_hash) = identify_row(schema, operation);
         let find_latest = |table| self.find_latest_selection((table, key_hash));
         let latest =
@@ -612,15 +641,15 @@ impl Selections {
                     && (latest.is_aggregated || keys.is_exact() && keys.may_contain_key(key_hash))
             });
         ((!has_deferred_query || self.earlier_written_rows.contains(&(table, key_hash)))
-            && self.recomputed_tables.get(&table) != Some(&true)
-            && !self.list_replaced_columns(schema, operation).is_empty())
+            && self.recomputed_tables.get(&table) != Some(&true))
         .then_some(latest)
     }
 
     /// Returns the queries that have selected values which `mutations` overwrite, one for each cut, oldest first.
     pub fn list_selections(&self, mutations: &[Mutation]) -> Vec<Selection> {
         list_operations(mutations)
-            .filter_map(|(schema, operation)| self.find_selection(schema, operation))
+            .flat_map(|(schema, operation)| self.list_column_sources(schema, operation))
+            .map(|(selection, _)| selection)
             .unique_by(|selection| selection.time)
             .cloned()
             .sorted_by_key(|selection| selection.time)
@@ -634,11 +663,9 @@ impl Selections {
         cut: &Arc<VersionVector>,
         mutations: &[Mutation],
     ) -> impl Iterator<Item = ReadValue> {
-        let operations = list_operations(mutations)
-            .filter(move |(schema, operation)| self.is_selected_at(cut, schema, operation));
-        operations.flat_map(move |(schema, operation)| {
+        list_operations(mutations).flat_map(move |(schema, operation)| {
             let row = identify_row(schema, operation);
-            self.list_replaced_columns(schema, operation).into_iter().flat_map(move |index| {
+            self.list_selected_columns(cut, schema, operation).into_iter().flat_map(move |index| {
                 let column = schema.columns[index].id;
                 let own_commits = [&self.writes.last_increments, &self.writes.last_computations]
                     .into_iter()
@@ -649,13 +676,16 @@ impl Selections {
         })
     }
 
-    pub fn is_selected_at(
+    /// Returns the indices of the columns that were selected at `cut`, and that `operation` overwrites.
+    pub fn list_selected_columns(
         &self,
         cut: &Arc<VersionVector>,
         schema: &TableSchema,
         operation: &Operation,
-    ) -> bool {
-        self.find_selection(schema, operation).is_some_and(|found| Arc::ptr_eq(&found.cut, cut))
+    ) -> Vec<usize> {
+        let sources = self.list_column_sources(schema, operation);
+        let sources = sources.filter(|(selection, _)| Arc::ptr_eq(&selection.cut, cut));
+        sources.flat_map(|(_, columns)| columns).collect()
     }
 
     /// Returns whether `mutations` may conflict at the cut of a query with writes that they have seen.

@@ -9,11 +9,11 @@ use std::collections::HashMap;
 use itertools::Itertools;
 use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::{
-    ColumnId, CommitId, Mutation, NodeId, Operation, OriginId, TableId, VersionVector,
+    Assignment, ColumnId, CommitId, Mutation, NodeId, Operation, OriginId, TableId, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
-use super::operations::{RowId, identify_row, list_operations, overwrites_column};
+use super::operations::{RowId, get_assignments, identify_row, list_operations, overwrites_column};
 
 /// An unread write of a further row conflicts with the session's own earlier write.
 const MAX_ROW_COUNT: usize = 2048;
@@ -27,7 +27,7 @@ type Cell = (RowId, Option<ColumnId>);
 
 #[derive(Default)]
 pub(super) struct UnreadRows {
-    /// The join of the tokens that the client has set.
+    /// The commits that tokens which the client has set have added to the session's token.
     pub given_commits: VersionVector,
     /// The session's last writes of each value, at least until they are replicated.
     own_writers: HashMap<Cell, [Option<CommitId>; WRITERS_PER_COLUMN]>,
@@ -55,9 +55,20 @@ impl UnreadRows {
         if cut.covers(seen) {
             return;
         }
-        let operations =
-            list_operations(mutations).filter(|(schema, _)| unread_tables.contains(&schema.id));
-        let values = operations.flat_map(|(schema, operation)| {
+        let list_unread_operations =
+            || list_operations(mutations).filter(|(schema, _)| unread_tables.contains(&schema.id));
+        // Otherwise the session's second increment displaces another session's commit from the value's writers.
+        let increments = list_unread_operations().flat_map(|(schema, operation)| {
+            let row = identify_row(schema, operation);
+            let increments =
+                get_assignments(operation).iter().filter(|found| found.action.is_increment());
+            increments.filter_map(move |&Assignment { column, .. }| {
+                let own_increment = Some(self.own_writers.get(&(row, Some(column)))?[0]?);
+                Some(ReadValue { row, column, own_increment })
+            })
+        });
+        earlier_reads.add_repeated_increments(increments);
+        let values = list_unread_operations().flat_map(|(schema, operation)| {
             let row = identify_row(schema, operation);
             // A column of the key stands for the existence of the row.
             let depends_on_row =
@@ -105,12 +116,8 @@ impl UnreadRows {
         self.pending_cells.clear();
         for (schema, operation) in list_operations(mutations).take(MAX_ROW_COUNT / 2) {
             let row = identify_row(schema, operation);
-            if let Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } =
-                operation
-            {
-                self.pending_cells
-                    .extend(assignments.iter().map(|assignment| (row, Some(assignment.column))));
-            }
+            let assignments = get_assignments(operation).iter();
+            self.pending_cells.extend(assignments.map(|assignment| (row, Some(assignment.column))));
             if !matches!(operation, Operation::Update { .. } | Operation::Skip { .. }) {
                 self.pending_cells.push((row, None));
             }

@@ -1,0 +1,13 @@
+# `SHOW` after an unused `SET LOCAL` token lacked the client's writes
+
+**Found by:** an independent test of conflicts and tokens (by a model).
+
+**Symptom.** After `BEGIN; SET LOCAL ...; COMMIT`, a `SHOW` in a separate request returned a token with which reads missed the client's writes. Release 465115b8 kept the token.
+
+**Cause.** The connection forgets an unused token before its next request.
+
+**Fix.** It keeps that token for `SHOW` alone, until its next read, commit, `SET` or `RESET`.
+
+**Cost.** The next client of a pool gets that token too if it starts with a `SHOW`.
+
+**Tests.** `test_token_after_a_transaction_without_reads_has_the_earlier_writes`.
