@@ -54,3 +54,16 @@ def test_token_after_a_transaction_without_reads_has_the_earlier_writes(start_cl
     cursor.nextset()
     reader = connect_with_token(cluster, 1, cursor.fetchone()[0])
     assert fetch_rows_or_sqlstate(reader, "TABLE orders") in ([(1,)], "58R01")
+
+
+def test_rolled_back_reset_keeps_an_unused_token(start_cluster):
+    cluster = start_cluster()
+    cluster.create_roles("pool")
+    cluster.run_statements("CREATE TABLE orders (id int PRIMARY KEY)")
+    till, server = connect_with_token(cluster, 0), cluster.connect(1, "pool")
+    partition_cluster(cluster, [0], till, connect_with_token(cluster, 1))
+    till.execute("INSERT INTO orders VALUES (1)")
+    token = fetch_value(till, "SHOW rumordb.session_token")
+    server.execute(f"SET rumordb.session_token = '{token}'")
+    server.execute("BEGIN; RESET rumordb.session_token; ROLLBACK")
+    assert fetch_rows_or_sqlstate(server, "TABLE orders") in ([(1,)], "58R01")

@@ -78,15 +78,17 @@ impl Session {
 
     /// Restores the identity of a new connection. With `is_local`, that ends with the transaction.
     pub(super) fn reset_client(&mut self, is_local: bool) {
+        // A transaction block can roll back, and buffered writes depend on the token.
+        let keeps_token =
+            self.is_in_transaction_block() || self.transaction.writes.get_mutation_count() > 0;
         let scoped = &mut self.scoped_client;
         scoped.ended_token = None;
         if is_local {
             self.scope.has_local_token = true;
         } else {
             scoped.after_transaction = scoped.initial;
-            let saved = scoped.before_set.take().or(scoped.before_local_set.take());
-            // The buffered writes of the transaction depend on the token.
-            if let Some(saved) = saved.filter(|_| self.transaction.writes.get_mutation_count() == 0)
+            if !keeps_token
+                && let Some(saved) = scoped.before_set.take().or(scoped.before_local_set.take())
             {
                 self.restore_token(*saved);
             }
