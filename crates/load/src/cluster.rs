@@ -282,12 +282,17 @@ pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
     let rows: Vec<[String; 7]> = query_rows(client, query).await?;
     let sql_name = parse_full_name(name).unwrap_or_default();
     let mut full_names = Vec::new();
-    let query = "SELECT nspname, relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace \
-                     ON pg_namespace.oid = relnamespace WHERE pg_table_is_visible(pg_class.oid)";
-    let visible_tables: Vec<[String; 2]> = query_rows(client, query).await?;
     for parts in [Some(vec![name.to_owned()]), parse_name_parts(name)].into_iter().flatten() {
-        let table = visible_tables.iter().find(|table| table[1..] == parts).cloned();
-        full_names.extend(table.map(|[schema, name]| RelationName { schema, name }.to_string()));
+        let [relation_name] = &parts[..] else { continue };
+        // `pg_table_is_visible` searches `pg_class` for each row, so OFFSET makes the name's filter run first.
+        let query = format!(
+            "SELECT nspname, relname FROM (SELECT oid, relname, relnamespace FROM pg_catalog.pg_class \
+             WHERE relname = {} OFFSET 0) class JOIN pg_catalog.pg_namespace \
+             ON pg_namespace.oid = relnamespace WHERE pg_table_is_visible(class.oid)",
+            quote_literal(relation_name)
+        );
+        let tables = query_rows::<2>(client, &query).await?.into_iter();
+        full_names.extend(tables.map(|[schema, name]| RelationName { schema, name }.to_string()));
     }
     let has_schema =
         name.contains('.') && parse_name_parts(name).is_none_or(|parts| parts.len() > 1);
