@@ -282,7 +282,8 @@ pub async fn fetch_table(client: &Client, name: &str) -> SqlResult<Table> {
     let rows: Vec<[String; 7]> = query_rows(client, query).await?;
     let sql_name = parse_full_name(name).unwrap_or_default();
     let mut full_names = Vec::new();
-    for parts in [Some(vec![name.to_owned()]), parse_name_parts(name)].into_iter().flatten() {
+    for parts in [Some(vec![name.to_owned()]), parse_name_parts(name)].into_iter().flatten().dedup()
+    {
         let [relation_name] = &parts[..] else { continue };
         // `pg_table_is_visible` searches `pg_class` for each row, so OFFSET makes the name's filter run first.
         let query = format!(

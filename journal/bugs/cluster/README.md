@@ -71,3 +71,9 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [The token after a commit kept only one of its void commits](token-kept-one-void-commit.md)
 - [A node that was added and not started counted as a failed one](unstarted-node-counted-as-down.md)
 - [Four ways to lose a value that a void commit had hidden](values-hidden-by-void-commits.md)
+- [A bulk load did not wait for its second replica](load-outran-its-second-replica.md)
+- [A client missed its write that a new node had mirrored behind a network partition](new-node-behind-a-partition.md)
+- [After a restart beside an unstarted node, queries with `max_staleness` fail](restart-beside-an-unstarted-node.md)
+- [`system.tables` at a lagging node reported a partial count](table-sizes-at-a-lagging-node.md)
+- [During the upgrade from 0.2.0, `CREATE INDEX` made other clients' tokens invalid](token-with-a-built-index.md)
+- [After the upgrade from 0.2.0, a view over `system.nodes` returned other columns](view-over-a-grown-system-table.md)

@@ -46,3 +46,5 @@ These entries cover session tokens, clients without one, staleness notices and c
 - [A client without a token is unavailable while its node and a possible mirror are silent (open)](silent-writer-and-possible-mirror.md)
 - [A token stayed on a pooled connection and failed the next clients](token-outlived-its-client.md)
 - [After a write by key, a transaction's queries omitted the session's void write](void-commit-unreported-after-a-write-by-key.md)
+- [`SHOW` after an unused `SET LOCAL` token lacked the client's writes](show-after-an-unused-local-token.md)
+- [A statement that read no row kept an unreadable `SET LOCAL` token](unread-cut-kept-a-local-token.md)

@@ -28,3 +28,11 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [After two oversized `CopyData` messages, a connection never answered](oversized-copy-data-hung-the-connection.md)
 - [A long pattern or name took a node past twice its memory limit](patterns-and-names-had-no-reservation.md)
 - [The backup of a wide table took a node to twice its memory limit](wide-backup-exceeded-the-memory-limit.md)
+- [A case-insensitive regular expression kept a thread busy after its timeout](case-folding-ignored-the-timeout.md)
+- [Beside idle cursors, short statements waited for a long query](idle-cursors-paused-short-queries.md)
+- [Concurrent large `CopyData` messages took a node past twice its memory limit](large-copy-messages-had-no-budget.md)
+- [A new column made queries build their partial aggregates again](new-column-discarded-partial-aggregates.md)
+- [Under 200 long queries, short ones waited behind them](paused-queries-filled-the-process.md)
+- [Queries waited while the slopes of unpopular items were built](queries-waited-for-all-slopes.md)
+- [An unreachable dimension discarded partial aggregates](region-cut-discarded-partial-aggregates.md)
+- [A client that stalled inside a large message made all other large messages fail](stalled-message-kept-its-share.md)

@@ -78,3 +78,10 @@ These entries cover wrong or refused query results.
 - [`max_by` broke ties between documents by their text](max-by-compared-documents-as-text.md)
 - [`QUALIFY` evaluated a volatile select item a second time](qualify-copied-a-volatile-item.md)
 - [A query got the partial aggregates of one with a `TIMESTAMP` in place of its `TIMESTAMPTZ`](timestamp-literals-compared-without-their-type.md)
+- [One accepted `timestamptz[]` made its column unreadable and its backups unrestorable](array-with-a-year-before-the-common-era.md)
+- [Assigned arrays were converted through their text](arrays-converted-through-text.md)
+- [The refusal of functions that a built-in one hides is too wide, and too narrow](builtin-refusal-is-inexact.md)
+- [A count that depends on a dimension made each build of partial aggregates panic](count-of-a-dimension-panicked.md)
+- [A floating-point grouping key prevented partial aggregates](float-key-prevented-partial-aggregates.md)
+- [An imported range check refused every increment](imported-range-check.md)
+- [After a split of the partitions, a panic ended the maintenance of partial aggregates](maintenance-of-partial-aggregates-panicked.md)

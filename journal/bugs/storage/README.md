@@ -61,3 +61,5 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [A scan of a replicated table did not move to another node](replicated-table-at-a-failing-disk.md)
 - [Truncations of a small table purged a large one from the recycle bin](small-tables-evict-a-large-one.md)
 - [One flipped bit in a spill file changed a sum, or ended the node](spill-files-had-no-checksums.md)
+- [One flipped bit stopped a cluster of one node](single-node-with-a-flipped-bit.md)
+- [One slow clock emptied the recycle bin if another node was down](slow-clock-started-the-recycle-period.md)

@@ -37,3 +37,17 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [Temporary tables of other clients blocked a store with a refused transaction](unrelated-ddl-postpones-a-rejection.md)
 - [A store updates another store's row unless the filter is `integer_column = current_store()`](update-reaches-another-stores-row.md)
 - [A store acknowledged a date that it could not read or forward](value-without-a-readable-text-form.md)
+- [Sales and filters reached the wrong column after a swap](columns-of-a-swapped-table.md)
+- [A copy of a renamed table lists the stores' sales as late writes](copy-lists-late-sales.md)
+- [A cut-off gateway takes no sale without a replica of the store's receipts](cut-off-gateway-without-receipts.md)
+- [A damaged log of the local copy hid edits, or kept a store from starting](damaged-logs-of-the-local-copy.md)
+- [A till's edit failed with 40001 while the local copy was reloaded](edit-that-spans-a-reload.md)
+- [A restored cluster lists no gap for a store whose disk was replaced](gap-behind-a-former-outbox.md)
+- [The lost end of the last outbox file was not reported](lost-end-of-the-outbox.md)
+- [A store's later sale can be visible before an earlier one after the loss of a disk](order-after-an-old-disk.md)
+- [An ordinary role's table can replace a renamed published table](ordinary-role-takes-a-published-name.md)
+- [A gateway of the previous release rejected the sales of a renamed table](published-name-during-an-upgrade.md)
+- [An unrelated table became published through an intermediate name](reuse-of-an-intermediate-name.md)
+- [A row stayed in a local copy after its short time range](short-time-range-in-a-filter.md)
+- [An update of over 1,024 owners can reach another store's concurrent row](update-with-many-owners.md)
+- [A zeroed last file of the outbox lost its sales without a report](zeroed-last-outbox-file.md)

@@ -54,3 +54,18 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [A driver's cached `FETCH` skipped the first rows of a redeclared cursor](cached-fetch-skipped-rows.md)
 - [Behind a load balancer, most cancel requests were ignored](cancel-request-at-another-node.md)
 - [A restore does not load `system.conflicts`](restore-omits-conflicts.md)
+- [SQLAlchemy, ADBC and DuckDB misread array types](array-types-of-drivers.md)
+- [An Arrow `COPY` stored wrong values for two rare types, and refused a third](arrow-copy-of-rare-types.md)
+- [The load driver exited without its record when a node died](driver-lost-its-record.md)
+- [After a power loss, a finished export was incomplete again](export-incomplete-after-a-power-loss.md)
+- [One refused table emptied all later tables of the documented import](import-continues-in-copy-data.md)
+- [An incremental backup under a reused name deleted its own files](incremental-backup-with-a-reused-name.md)
+- [A partition directory of a Delta table was loaded with its deleted rows](load-below-a-refused-directory.md)
+- [A load silently changed or dropped four kinds of value](load-changes-values-silently.md)
+- [A load overwrote a row of a table outside its role's search path](load-ignores-the-search-path-of-its-role.md)
+- [One load of two partial files lost the values of one](load-of-files-with-different-columns.md)
+- [A load took the file with a required column too late](load-order-ignored-required-columns.md)
+- [A load took quadratic time in the number of tables](load-searched-all-tables.md)
+- [A restore mixed two backups](restore-mixes-two-backups.md)
+- [A large conflict stopped a restore, and restored conflicts outlive their rows](restored-conflicts-have-no-row.md)
+- [An undecodable Parquet page stopped a load after it had committed rows](undecodable-parquet-page.md)

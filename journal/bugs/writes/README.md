@@ -80,3 +80,8 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [An upsert listed neither its NULLs nor, at a cut-off node, any but the first unread row](upsert-discarded-nulls.md)
 - [The condition of a `WHEN` clause ran on rows to which the clause does not apply](when-condition-ran-on-other-rows.md)
 - [A write evaluated its `WITH` query for each reference, and `MERGE` its subqueries for each clause](with-query-ran-for-each-reference.md)
+- [An old query made each deletion of its connection a conflict after an erasure](discarded-cut-prevents-erasure.md)
+- [Equal inserts counted as a resend after most forms of a read](equal-inserts-after-other-queries.md)
+- [A pool's client conflicts with its own writes on other connections (open)](false-conflicts-of-pools.md)
+- [A query without the row replaced that row's query after an own write](sole-writer-conflicts-with-itself.md)
+- [An own token or two increments hid an unread value at a cut-off node](unread-value-after-token-or-increments.md)

@@ -171,7 +171,7 @@ def test_writes_and_indexes_follow_an_equal_column_with_a_default_of_now(start_c
     assert fetch_lost_values(writer) == []
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_equal_columns_with_a_default_of_now_count_once_across_a_partition(start_cluster):
     cluster, first, second = connect_across_partition(start_cluster, "CREATE TABLE sales (id int)")
     for connection in (first, second):
@@ -328,7 +328,7 @@ def test_create_table_does_not_remove_rows_that_its_transaction_has_read(cluster
     ]
 
 
-@pytest.mark.xfail_cases("drop", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("drop", reason="a known issue")
 @pytest.mark.parametrize("has_drop", [True, False], ids=["drop", "control"])
 def test_setup_script_keeps_the_rows_of_a_concurrent_if_not_exists(start_cluster, has_drop):
     cluster, first, second = connect_across_partition(start_cluster, "SELECT 1")
@@ -341,7 +341,7 @@ def test_setup_script_keeps_the_rows_of_a_concurrent_if_not_exists(start_cluster
     assert fetch_rows(first, "TABLE sales") == [(20,)], fetch_lost_values(first)
 
 
-@pytest.mark.xfail_cases("now", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("now", reason="a known issue")
 @pytest.mark.parametrize("default", ["now()", "'2020-01-01'"], ids=["now", "control"])
 def test_setup_script_keeps_the_concurrent_rows_of_a_table_with_a_time_key(start_cluster, default):
     cluster, first, second = connect_across_partition(start_cluster, "SELECT 1")

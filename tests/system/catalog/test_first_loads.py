@@ -67,7 +67,7 @@ def test_simultaneous_first_loads_count_once(start_cluster):
         assert fetch_value(first, f"SELECT sum(total) FROM report_{index}") == 30
 
 
-@pytest.mark.xfail_cases("no_drop", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("no_drop", reason="a known issue")
 @pytest.mark.parametrize(
     "removal",
     [

@@ -108,7 +108,7 @@ def test_privilege_script_replaces_a_grant_to_public(start_cluster, has_revocati
     assert fetch_rows(cluster.connect(user="store_7", password="secret"), "TABLE sales_0") == []
 
 
-@pytest.mark.xfail_cases("revocation", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("revocation", reason="a known issue")
 @pytest.mark.parametrize("has_revocation", [True, False], ids=["revocation", "control"])
 def test_large_grant_with_one_revoked_privilege_stays_within_the_memory_limit(
     start_cluster, has_revocation

@@ -404,7 +404,7 @@ def test_late_row_is_listed_after_a_statement_between_the_copy_and_the_removal(
     assert [values for _, values in fetch_lost_values(job)] == [{"id": 2}]
 
 
-@pytest.mark.xfail_cases("before", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("before", reason="a known issue")
 @pytest.mark.upgrade
 @pytest.mark.parametrize("is_renamed_before_upgrade", [True, False], ids=["before", "control"])
 def test_truncate_lists_no_row_that_was_visible_before_a_rename(

@@ -252,7 +252,7 @@ def test_replaced_majority_does_not_list_an_empty_catalog(start_cluster, spawn_n
         assert error.sqlstate == "58R01"
 
 
-@pytest.mark.xfail_cases("fault", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("fault", reason="a known issue")
 @with_control
 def test_replaced_node_answers_while_a_backlog_is_unreachable(
     start_cluster, spawn_node, is_interrupted

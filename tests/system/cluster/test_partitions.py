@@ -152,7 +152,7 @@ def test_node_that_missed_a_vacuum_answers_queries_behind_a_partial_partition(
         ) in (50, 100)
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_write_is_visible_while_an_earlier_node_of_its_client_is_cut_off(start_cluster):
     """The client has no write behind the partition."""
     cluster, connection = start_with_unreachable_writer(start_cluster, 0, 3)
@@ -161,14 +161,14 @@ def test_write_is_visible_while_an_earlier_node_of_its_client_is_cut_off(start_c
     assert poll_until(lambda: fetch_rows(observer, query), [(2,)], 10) == [(2,)]
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_client_reads_while_its_node_and_an_unrelated_one_are_cut_off(start_cluster):
     """n3, the mirror of n0, is reachable."""
     _, connection = start_with_unreachable_writer(start_cluster, 0, 5)
     assert fetch_rows_or_sqlstate(connection, "TABLE orders") == [(1,)]
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_last_write_of_a_second_failed_node_is_visible_beside_an_unreachable_backlog(start_cluster):
     cluster = start_cluster(node_count=6)
     fail_node_after_heal(cluster, "kill", is_interrupted=True)
@@ -178,7 +178,7 @@ def test_last_write_of_a_second_failed_node_is_visible_beside_an_unreachable_bac
     assert poll_until(lambda: fetch_rows_or_sqlstate(observer, query), [(1,)], 20) == [(1,)]
 
 
-@pytest.mark.xfail_cases("update", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("update", reason="a known issue")
 @pytest.mark.parametrize(
     ("writer_index", "kind"),
     [(4, "insert"), (0, "update"), (0, "insert")],

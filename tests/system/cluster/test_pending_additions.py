@@ -12,7 +12,7 @@ from support.node_states import wait_for_down_count
 COUNT_SALES = "SELECT count(*) FROM sales"
 
 
-@pytest.mark.xfail_cases("unstarted_node", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("unstarted_node", reason="a known issue")
 @pytest.mark.parametrize("adds_node", [True, False], ids=["unstarted_node", "control"])
 def test_max_staleness_fails_no_query_after_a_restart(start_cluster, spawn_node, adds_node):
     cluster = start_cluster(memory_mib=256)

@@ -212,7 +212,7 @@ def test_reconciliation_over_slow_link_stays_within_memory_limit(start_cluster, 
         print(f"peak_memory_mib={cluster.peak_memory_mib}")
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_read_behind_a_link_that_drops_large_packets_ends_within_10_seconds(start_cluster):
     """The reader depends on a commit of region r0. Its nodes answer probes, but no commit or result leaves it."""
     cluster = start_cluster(node_count=6, memory_mib=256, thread_count=1)
@@ -231,7 +231,7 @@ def test_read_behind_a_link_that_drops_large_packets_ends_within_10_seconds(star
         assert wait([read], timeout=10).done, "the read has neither succeeded nor failed in 10 s"
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_read_without_a_token_succeeds_5_seconds_after_a_link_has_recovered(
     start_cluster, region_link
 ):

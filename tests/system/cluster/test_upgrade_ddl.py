@@ -206,7 +206,7 @@ def test_later_reload_applies_after_an_upgrade(start_cluster, script_name, node_
     assert fetch_rows(reader, "SELECT * FROM prices ORDER BY id") == [(1, 2), (2, 2)]
 
 
-@pytest.mark.xfail_cases("one_policy", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("one_policy", reason="a known issue")
 @pytest.mark.upgrade
 @pytest.mark.parametrize("has_policy", [False, True], ids=["one_policy", "control"])
 def test_upgrade_keeps_the_policy_of_equal_concurrent_creations(start_cluster, has_policy):

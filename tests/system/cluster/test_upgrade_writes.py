@@ -44,7 +44,7 @@ def start_mixed_cluster(start_cluster, statements=CREATE_CARTS):
     return cluster
 
 
-@pytest.mark.xfail_cases("deleted_row", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("deleted_row", reason="a known issue")
 @pytest.mark.upgrade
 @pytest.mark.parametrize(
     "write", ["DELETE FROM stock", "UPDATE stock SET quantity = 0"], ids=["deleted_row", "control"]

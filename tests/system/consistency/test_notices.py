@@ -227,7 +227,7 @@ def test_answer_has_a_notice_while_tcp_to_a_node_is_dropped(start_cluster, proto
     )
 
 
-@pytest.mark.xfail_cases("slow", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("slow", reason="a known issue")
 @pytest.mark.parametrize("offset_seconds", [86_400, -86_400, 0], ids=["fast", "slow", "control"])
 def test_notice_has_the_time_of_an_outage_just_after_a_clock_was_set(start_cluster, offset_seconds):
     start_time = datetime.now(UTC)
@@ -242,7 +242,7 @@ def test_notice_has_the_time_of_an_outage_just_after_a_clock_was_set(start_clust
     assert min(notice_times) > start_time - TOLERANCE
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_notice_has_the_time_of_a_write_that_waits_for_another_node(start_cluster):
     """The first commit of one origin of n0 depends on n2, and a later commit of n0 does not.
 

@@ -15,7 +15,7 @@ SETUP = (
 SELECT_GRANTEES = "SELECT grantee FROM information_schema.table_privileges WHERE table_name = 'sales' AND grantee <> 'rumordb'"
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_local_client_keeps_reading_after_a_grant_with_a_token_from_the_other_side(start_cluster):
     cluster, first, second = connect_across_partition(start_cluster, SETUP)
     first.execute("INSERT INTO scratch VALUES (1)")
@@ -153,7 +153,7 @@ def test_replacement_of_an_omitted_view_fails(start_cluster):
     assert error.value.sqlstate == "58R01"
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_local_client_keeps_reading_after_a_truncate_with_a_token_from_the_other_side(
     start_cluster,
 ):

@@ -176,7 +176,7 @@ def test_backup_with_a_catalog_above_the_message_limit_restores(start_cluster, t
     )
 
 
-@pytest.mark.xfail_cases("separate_transactions", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("separate_transactions", reason="a known issue")
 @pytest.mark.parametrize(
     "has_own_commit",
     [pytest.param(False, id="one_transaction"), pytest.param(True, id="separate_transactions")],

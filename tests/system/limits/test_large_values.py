@@ -98,7 +98,7 @@ def test_distinct_aggregate_reads_adjacent_large_values(start_cluster):
     assert fetch_value(load_large_notes(start_cluster, 300_000).connect(), query) == 1200
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_window_reads_adjacent_large_values(start_cluster):
     query = "SELECT sum(size) FROM (SELECT max(length(note)) OVER (PARTITION BY id) AS size FROM notes) sizes"
     assert fetch_value(load_large_notes(start_cluster, 300_000).connect(), query) == 2399 << 18
@@ -120,7 +120,7 @@ def test_fused_scan_of_adjacent_large_values_stays_within_memory_limit(start_clu
     assert cluster.peak_memory_mib <= 256
 
 
-@pytest.mark.xfail_cases("one_row", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("one_row", reason="a known issue")
 @pytest.mark.parametrize("row_count", [1, 16], ids=["one_row", "control"])
 def test_concurrent_updates_of_large_values_stay_within_the_memory_limit(start_cluster, row_count):
     """Each of 16 transactions has read the empty row, and sets another column to 10 MB."""

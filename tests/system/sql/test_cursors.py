@@ -86,7 +86,7 @@ def test_portal_continues_after_its_first_row(cluster, skip_method):
     assert run_with_asyncpg(cluster, fetch_remaining_ids) == [2, 3]
 
 
-@pytest.mark.xfail_cases("distinct_on", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("distinct_on", reason="a known issue")
 @pytest.mark.parametrize(
     "query",
     [
@@ -154,7 +154,7 @@ def test_fetch_from_a_portal_is_refused_by_name(start_cluster):
         run_in_asyncpg_transaction(start_cluster(1), fetch_from_portal)
 
 
-@pytest.mark.xfail_cases("volatile", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("volatile", reason="a known issue")
 @pytest.mark.parametrize("weight", ["0", pytest.param("random()", id="volatile")])
 def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(start_cluster, weight):
     """The hashes of 1.1 million sent rows exceed an eighth of the query memory. Each row exists twice."""
@@ -186,7 +186,7 @@ def test_cursor_continues_after_node_loss_beyond_the_memory_of_its_sent_rows(sta
     assert (len(counts), set(counts.values())) == (1_000_000, {2})
 
 
-@pytest.mark.xfail_cases("float_sum", "over_1_gib", "string_agg", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("float_sum", "over_1_gib", "string_agg", reason="a known issue")
 @pytest.mark.parametrize(
     "columns",
     [

@@ -10,7 +10,7 @@ from support.datasets import CASTING_SUBQUERY, JOIN_TYPES
 COUNTS = "id, kind, value::int AS count FROM events"
 
 
-@pytest.mark.xfail_cases("left_join", reason="docs/known-issues.md", strict=True)
+@pytest.mark.xfail_cases("left_join", reason="a known issue", strict=True)
 @pytest.mark.parametrize("join_type", JOIN_TYPES)
 def test_condition_on_a_joined_table_guards_a_lateral_join(settings_connection, join_type):
     query = (
@@ -74,7 +74,7 @@ def test_filter_keeps_the_references_to_a_volatile_lateral_join_equal(cluster_ev
     assert fetch_value(cluster_events_connection, query) == 4
 
 
-@pytest.mark.xfail_cases("filtered", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("filtered", reason="a known issue")
 @pytest.mark.parametrize("filter_count", [8, 0], ids=["filtered", "control"])
 def test_conditions_do_not_expand_a_chain_of_lateral_joins(
     parallel_events_connection, filter_count

@@ -76,7 +76,7 @@ def test_long_list_of_a_union_of_series_needs_no_more_memory_than_its_result(
     assert fetch_value(cluster_events_connection, query)
 
 
-@pytest.mark.xfail_cases("series", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("series", reason="a known issue")
 @pytest.mark.parametrize(
     "source", ["generate_series(1, 20) steps (n)", "steps"], ids=["series", "control"]
 )

@@ -112,7 +112,7 @@ def test_comparison_does_not_round_long_numeric(start_cluster):
 
 
 @pytest.mark.xfail_cases(
-    "stored_quotient", "stored_trailing_zeros", reason="docs/known-issues.md", strict=True
+    "stored_quotient", "stored_trailing_zeros", reason="a known issue", strict=True
 )
 @pytest.mark.parametrize(
     ("statements", "expected"),
@@ -147,7 +147,7 @@ def test_rare_statement_has_the_result_of_postgresql(start_cluster, statements, 
     assert cursor.fetchall() == [(expected,)]
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md", strict=True)
+@pytest.mark.xfail(reason="a known issue", strict=True)
 def test_constant_that_no_row_evaluates_raises_its_error(start_cluster):
     with pytest.raises(psycopg.errors.DivisionByZero):
         start_cluster(1).connect().execute("SELECT 1 / 0 FROM generate_series(1, 2) n WHERE n > 2")

@@ -185,7 +185,7 @@ def test_scan_of_a_damaged_page_continues_at_another_replica(start_cluster, dist
     )
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_write_that_scans_a_damaged_page_continues_at_another_replica(start_cluster):
     statement = "INSERT INTO files SELECT -count(DISTINCT payload), NULL FROM files RETURNING -id"
     check_scan_of_a_damaged_page(start_cluster, "DISTRIBUTED REPLICATED", statement)
@@ -269,7 +269,7 @@ def test_replicas_that_are_damaged_in_different_pages_are_combined(start_cluster
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(3,)], 15) == [(3,)]
 
 
-@pytest.mark.xfail_cases("without_parity", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("without_parity", reason="a known issue")
 @pytest.mark.parametrize("has_parity", [True, False], ids=["one_block", "without_parity"])
 def test_replicas_with_damaged_manifests_are_combined(start_cluster, has_parity):
     """Each copy of a manifest has a flipped bit at another offset. A lost parity acts like a second damaged block."""

@@ -170,7 +170,7 @@ def test_vacuum_full_erases_the_hashes_of_a_deleted_key(start_cluster, statement
     assert (encoded_key in export_replicas(cluster, 0)) == (statement == "VACUUM")
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_conflict_of_an_expired_row_does_not_return_with_a_vacuum(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.run_statements(

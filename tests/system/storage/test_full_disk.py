@@ -61,7 +61,7 @@ def test_node_with_a_full_disk_can_be_drained(start_cluster_with_small_disk, spa
     assert fetch_value(cluster.connect(0), "SELECT count(*) FROM blobs WHERE id >= 0") == 2000
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 @pytest.mark.load_sensitive
 def test_expiry_frees_replicas_that_refuse_rows(start_cluster_with_small_disks):
     cluster = start_cluster_with_small_disks(4, [1, 2, 3])
@@ -74,7 +74,7 @@ def test_expiry_frees_replicas_that_refuse_rows(start_cluster_with_small_disks):
     wait_until(lambda: not capture_error(full_writer, "INSERT INTO sales VALUES (1)"), 100)
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 @pytest.mark.load_sensitive
 def test_conflicts_are_readable_after_a_truncate_behind_refused_rows(
     start_cluster_with_small_disks,
@@ -254,7 +254,7 @@ def test_session_reads_other_tables_after_a_refusal_of_a_discarded_one(
         assert not capture_error(reader, "TABLE sales")
 
 
-@pytest.mark.xfail_cases("row_count", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("row_count", reason="a known issue")
 @pytest.mark.load_sensitive
 @pytest.mark.parametrize("subject", ["copies", "row_count"])
 def test_cut_off_node_accepts_130_mb_on_a_disk_of_300_mib(start_cluster, subject):

@@ -37,7 +37,7 @@ def test_single_node_repairs_its_manifest(start_cluster, spawn_node, pattern):
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 20) == [(100,)]
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md")
+@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_single_node_answers_queries_after_damage_in_a_storage_log(start_cluster, spawn_node):
     cluster = start_cluster(node_count=1, memory_mib=256)
     cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")

@@ -218,7 +218,7 @@ def test_copy_keeps_its_replicated_rows_at_an_isolated_gateway(start_cluster, ad
     assert fetch_value(till, query) == 9
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md")
+@pytest.mark.xfail(reason="a known issue")
 def test_resident_size_of_a_store_stays_within_its_memory_limit(start_cluster, add_store):
     """The default `memory_limit_mib` is 128. VmHWM includes the mapped pages of the executable."""
     _, store, _, till = start_shop(start_cluster, add_store)

@@ -501,7 +501,7 @@ def test_backup_of_commit_629d09a_restores(start_cluster, tmp_path):
     assert fetch_value(analyst, "SELECT col_description('shop.prices'::regclass, 2)") == "in cents"
 
 
-@pytest.mark.xfail_cases("all_permits", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("all_permits", reason="a known issue")
 @pytest.mark.parametrize("paused_count", [2, 1], ids=["all_permits", "control"])
 def test_backup_succeeds_beside_paused_backups(start_cluster, tmp_path, paused_count):
     cluster = start_cluster(1, memory_mib=256)

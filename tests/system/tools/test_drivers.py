@@ -69,7 +69,7 @@ def run_pg_dump(cluster, query_marker=None, migration=None):
     return output
 
 
-@pytest.mark.xfail_cases("result_set", reason="docs/known-issues.md", strict=True)
+@pytest.mark.xfail_cases("result_set", reason="a known issue", strict=True)
 @pytest.mark.skipif(
     not (shutil.which("javac") and JDBC_DRIVER_PATH.exists()), reason="the JDK or pgjdbc is missing"
 )
@@ -95,7 +95,7 @@ def test_jdbc_updates_a_selected_row(start_cluster, tmp_path, update_method):
     assert fetch_value(cluster.connect(), "SELECT quantity FROM stock") == 9
 
 
-@pytest.mark.xfail_cases("descending", reason="docs/known-issues.md", strict=True)
+@pytest.mark.xfail_cases("descending", reason="a known issue", strict=True)
 @pytest.mark.parametrize(
     ("direction", "expected_sorting"),
     [

@@ -146,6 +146,11 @@ def test_parquet_value_that_is_converted_through_its_text_is_exact(start_cluster
             pyarrow.array([-800_000 * 86_400_000_000 + 500, 2**63 - 1], pyarrow.timestamp("us")),
             "0222-09-04 00:00:00.0005 BC",
         ),
+        (
+            "timestamp",
+            pyarrow.array([-3_000_000 * 86_400_000_000, 2**63 - 1], pyarrow.timestamp("us")),
+            None,
+        ),
         ("integer", large_real, None),
         ("numeric(20,0)", large_real, "2147483648"),
         ("numeric(20,0)", pyarrow.array([2.0**60]), str(2**60)),

@@ -221,7 +221,7 @@ def test_lost_update_in_a_transaction_is_listed_behind_pgbouncer(start_cluster, 
         ]
 
 
-@pytest.mark.xfail_cases("scan", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("scan", reason="a known issue")
 @pytest.mark.parametrize(
     "query",
     ["SELECT count(*) FROM orders", "SELECT status FROM orders WHERE store = 1 AND id = 0"],

@@ -323,7 +323,7 @@ def commit_at_a_dead_node(start_cluster):
     return cluster, observer
 
 
-@pytest.mark.xfail_cases("vacuum", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("vacuum", reason="a known issue")
 @pytest.mark.parametrize("statement", ["SELECT 1", "VACUUM"], ids=["idle", "vacuum"])
 def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, statement):
     cluster, observer = commit_at_a_dead_node(start_cluster)
@@ -369,7 +369,7 @@ def test_scans_after_a_narrow_update_of_many_rows_read_their_texts(start_cluster
         assert fetch_value(connection, query) == expected, query
 
 
-@pytest.mark.xfail_cases("large", reason="docs/known-issues.md")
+@pytest.mark.xfail_cases("large", reason="a known issue")
 @pytest.mark.parametrize("row_count", [LARGE_ROW_COUNT, SMALL_ROW_COUNT], ids=["large", "small"])
 def test_staged_first_load_keeps_the_rows_beyond_a_network_partition(start_cluster, row_count):
     cluster, loader, _, till = start_clients(start_cluster)

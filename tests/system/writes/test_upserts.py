@@ -74,7 +74,7 @@ def test_upserts_of_old_keys_at_a_cut_off_node_are_no_conflict(start_cluster, se
     assert count_conflicts_by_kind(other) == {}
 
 
-@pytest.mark.xfail_cases("named", "unique", reason="docs/known-issues.md", strict=True)
+@pytest.mark.xfail_cases("named", "unique", reason="a known issue", strict=True)
 @pytest.mark.parametrize(
     ("key_definition", "constraint_name"),
     [
