@@ -234,7 +234,8 @@ impl Catalog {
     }
 
     /// Records that the table with `lineage_id` takes `name`. The redirects to that name then skip it, unless that
-    /// table is a copy of theirs or has all its columns. `has_column` tells whether it has a column name.
+    /// table is a copy of theirs, has all its columns, or gets the name back.
+    /// `has_column` tells whether it has a column name.
     fn record_takeover(
         &mut self,
         name: &str,
@@ -257,7 +258,8 @@ impl Catalog {
             if self.name_redirects.contains_key(name) {
                 self.replaced_tables.insert((former_id, name.to_owned()), Arc::new(former));
             }
-            if has_all_columns {
+            if has_all_columns || self.replaced_tables.contains_key(&(lineage_id, name.to_owned()))
+            {
                 return;
             }
         }

@@ -114,8 +114,8 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
     Ok(total_row_count)
 }
 
-/// Divides `sources` into groups that are loaded one after another. Whole rows come first, then
-/// the files with all required columns, and otherwise the order of `sources` holds.
+/// Divides `sources` into groups that are loaded one after another. Whole rows come first, and
+/// otherwise the order of `sources` holds.
 ///
 /// Files with different columns can update one row. Such an update also writes back the columns that
 /// share a `CHECK` with its own, so it must have read the other update.
@@ -127,11 +127,8 @@ fn group_sources(table: &Table, sources: Vec<Arc<Source>>) -> Vec<Vec<Arc<Source
         let is_omitted =
             |name: &String| table.is_partial_row(schema) && schema.index_of(name).is_err();
         let omitted_names = table.list_column_names().into_iter().filter(is_omitted).collect_vec();
-        let lacks_required_column = table.columns.iter().any(|column| {
-            !column.is_nullable && !column.has_default && omitted_names.contains(&column.name)
-        });
-        let rank = (!omitted_names.is_empty(), lacks_required_column);
-        let order = (rank, *first_indices.entry(omitted_names).or_insert(index));
+        let is_partial = !omitted_names.is_empty();
+        let order = (is_partial, *first_indices.entry(omitted_names).or_insert(index));
         groups.entry(order).or_default().push(source);
     }
     groups.into_values().collect()

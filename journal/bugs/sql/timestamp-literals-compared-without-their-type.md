@@ -11,6 +11,9 @@
 Within one query, DataFusion also merged two expressions that differ only in such a literal. Its elimination of common subexpressions is now skipped for a plan in which one operator has equal literals of
 both types. Group keys, aggregates and window calls that differ in nothing else are refused with `0A000`, because the planner matches them by equality.
 
+**Still open.** A second independent test showed that the simplification of `a = b`, and the matching of a select item with a group key, use the same equality (`sql/test_equal_timestamp_expressions.py`).
+Guarding each use does not close the class. That needs literals that differ, in DataFusion.
+
 **Rejected.** Metadata on the literal would not survive the folding of constants. Refusing both types with one value would refuse ordinary range conditions.
 
 **Cost.** The refusal also hits such calls whose result is not converted to text, which were correct.

@@ -6,8 +6,10 @@
 
 **Cause.** The files were ordered by their number of columns.
 
-**Fix.** Whole rows come first, then the files with all required columns, and otherwise the order of the arguments holds.
+**Fix.** Whole rows come first, and otherwise the order of the arguments holds.
+
+**Failed attempt.** The files with all required columns came next. A second independent test then broke a `CHECK` of existing rows that held in the order of the arguments.
 
 **Cost.** None.
 
-**Test.** `tools/test_load_file_order.py`.
+**Tests.** `tools/test_load_file_order.py`, `tools/test_load_order_with_checks.py`.

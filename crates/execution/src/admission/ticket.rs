@@ -162,14 +162,14 @@ impl Ticket {
     /// Runs `future`, or drops it and returns `None` if the node preempts the query.
     pub async fn run_until_preempted<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
-                   biased;
-                   output = future => Some(output),
-                   () = self.preemption.notified() => {
-                       let mut activity = self.activity.lock();
-        activity.preempted_cpu_time = Some(activity.cpu_time);
-                       None
-                   }
-               }
+            biased;
+            output = future => Some(output),
+            () = self.preemption.notified() => {
+                let mut activity = self.activity.lock();
+                activity.preempted_cpu_time = Some(activity.cpu_time);
+                None
+            }
+        }
     }
 
     /// Runs `acquisition`, and meanwhile sets [`Usage::is_blocked`] between the polls of the query.
