@@ -77,3 +77,4 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [`system.tables` at a lagging node reported a partial count](table-sizes-at-a-lagging-node.md)
 - [During the upgrade from 0.2.0, `CREATE INDEX` made other clients' tokens invalid](token-with-a-built-index.md)
 - [After the upgrade from 0.2.0, a view over `system.nodes` returned other columns](view-over-a-grown-system-table.md)
+- [A test of a dead coordinator timed out before its fault](shuffle-task-missed-its-gate.md)

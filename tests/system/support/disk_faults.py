@@ -158,7 +158,7 @@ def small_cluster(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     yield cluster
     cluster.kill_nodes()
-    subprocess.run(["umount", directory], check=True)
+    subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 def create_events(connection, table):

@@ -1,0 +1,9 @@
+# A test of a dead coordinator timed out before its fault
+
+**Found by:** one full test run.
+
+**Symptom.** `dead_coordinator_frees_the_other_nodes` waited 60 s for a task of its shuffle to start at each of three nodes. By its backtrace, it had not yet stopped the coordinator.
+
+**Cause.** Unknown. The query may have failed, or moved a task to another replica, because the test does not read its result. It did not repeat in 18 runs, 12 of them at once on two cores.
+
+**Fix.** None. The test is unchanged.
