@@ -18,7 +18,7 @@ list_analyst_options() {
     case $1 in
     idle) echo --queries-per-second 0 ;;
     sparse) echo --queries-per-second "$( ((MACHINE_INDEX == 0)) && echo 0.0556 || echo 0)" ;;
-    throughput) echo --queries-per-second 1.667 ;;
+    rate-*) echo --queries-per-second "$(jq --null-input "${1#rate-} / 3")" ;;
     dashboards) echo --dashboards --queries-per-second "${DASHBOARDS_PER_SECOND:-10}" ;;
     recent)
         echo --queries-per-second 0.5 --query=floor_without_items \
@@ -55,7 +55,7 @@ done
 if [[ $role == stores ]]; then
     "$machine" drive_load "$run_number-stores" $((first_driver + MACHINE_INDEX)) \
         --region "r$MACHINE_INDEX" --seconds $((phase_time - EPOCHSECONDS)) --queries-per-second 0 \
-        --price-updates-per-second $((MACHINE_INDEX == 0 ? 100 : 0)) \
+        --price-updates-per-second $((MACHINE_INDEX == 0 ? 100 : 0)) --ordinary-price-percent 20 \
         --connections "$(jq --null-input "$SCALE * 467 | ceil")" \
         --rows-per-second "$(jq --null-input "$SCALE * 20000 | round")"
 fi
