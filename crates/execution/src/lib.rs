@@ -66,5 +66,7 @@ pub use query_state::QueryId;
 pub use rank_filter::RankFilterExec;
 pub use rumordb_replication::{CompactCut, ReadDeadline};
 pub use runtime::{TimeSlice, yield_periodically};
-pub use scan::{CutDifference, EncodedWrites, ScanPruner, TableOverlay, TableScanExec};
+pub use scan::{
+    CutDifference, EncodedWrites, ScanPruner, TableOverlay, TableScanExec, index_searched_column,
+};
 pub use sink::Sink;

@@ -53,7 +53,7 @@ pub enum CacheKey {
     KeyIndex,
     KeyIndexPage { page_index: usize },
     Dictionary { column_index: usize },
-    PostingLists { column_index: usize },
+    IndexDirectory { column_index: usize },
     PageGroup { column_index: usize, group_index: usize },
     Index { column: ColumnId, kind: TypeId },
 }
@@ -137,14 +137,6 @@ impl PageCache {
     /// Returns the total size of the entries.
     pub fn get_byte_count(&self) -> u64 {
         self.indexes.weight() + self.column_pages.weight() + self.key_filters.weight()
-    }
-
-    /// Returns whether the indexes, with a further one of `byte_count` bytes, would fill at most
-    /// `max_eighths` eighths of their capacity.
-    pub(crate) fn has_room_for_index(&self, byte_count: usize, max_eighths: u64) -> bool {
-        let (byte_count, capacity) = (byte_count as u64, self.indexes.capacity());
-        byte_count <= capacity / (2 * SHARD_COUNT as u64)
-            && self.indexes.weight() + byte_count <= capacity / 8 * max_eighths
     }
 
     /// Unlike [`Self::find_entry`], this does not count as a use.

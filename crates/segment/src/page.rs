@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::{CacheKey, Cacheable};
-use crate::{PageCache, build_corruption_error, check_integrity};
+use crate::{IndexFiles, PageCache, build_corruption_error, check_integrity};
 
 const WRITE_BUFFER_LENGTH: usize = 256 << 10;
 const MAX_READ_AHEAD_LENGTH: usize = 64 << 10;
@@ -81,6 +81,7 @@ pub struct PageSource {
     pub length: u64,
     medium: Medium,
     pub cache: Option<Arc<PageCache>>,
+    pub index_files: OnceLock<Box<dyn IndexFiles>>,
     /// The entries that were loaded into `cache`. They leave it with the segment.
     loaded_keys: Mutex<HashSet<CacheKey>>,
 }
@@ -113,7 +114,14 @@ impl PageSource {
     fn new(medium: Medium, length: u64, cache: Option<Arc<PageCache>>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Self { id, length, medium, cache, loaded_keys: Mutex::default() }
+        Self {
+            id,
+            length,
+            medium,
+            cache,
+            index_files: OnceLock::new(),
+            loaded_keys: Mutex::default(),
+        }
     }
 
     /// Returns the same bytes without a cache.

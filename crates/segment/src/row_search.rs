@@ -10,6 +10,7 @@ use multiversion::multiversion;
 use rumordb_types::SqlResult;
 use rumordb_types::hash::{hash_array, invert_integer_hash};
 
+use crate::column_index::IndexSearch;
 use crate::physical::has_byte_values;
 use crate::{Column, ColumnCursor, OffsetFrame, VECTOR_SIZE};
 
@@ -49,14 +50,13 @@ impl Column {
         if codes.as_ref().is_some_and(Vec::is_empty) {
             return Ok(SearchResult { rows: Some(rows), examined_row_count });
         }
-        if let Some(index) = self.find_index() {
-            let is_too_many = |count| is_too_many(count, vector_indices.len() * VECTOR_SIZE);
-            let rows =
-                self.search_index(&index, hashes, codes.as_deref(), vector_indices, is_too_many)?;
-            return Ok(SearchResult {
-                examined_row_count: rows.as_ref().map_or(0, Vec::len),
-                rows,
-            });
+        let exceeds_limit = |count| is_too_many(count, vector_indices.len() * VECTOR_SIZE);
+        match self.search_index(hashes, codes.as_deref(), vector_indices, exceeds_limit)? {
+            IndexSearch::Rows(rows) => {
+                return Ok(SearchResult { examined_row_count: rows.len(), rows: Some(rows) });
+            }
+            IndexSearch::TooManyRows => return Ok(SearchResult::default()),
+            IndexSearch::Unavailable => {}
         }
         let mut cursor = self.open_scan_cursor(vector_indices.len());
         let many_codes = codes.as_deref().filter(|codes| codes.len() > MAX_COMPARED_CODE_COUNT);

@@ -15,7 +15,9 @@ use crate::cache::{CacheKey, Cacheable};
 use crate::footer::Footer;
 use crate::key_index::KeyIndex;
 use crate::page::PageSource;
-use crate::{Column, ColumnCursor, KeyEntries, KeyMatch, KeyProbe, PageCache, VECTOR_SIZE};
+use crate::{
+    Column, ColumnCursor, IndexFiles, KeyEntries, KeyMatch, KeyProbe, PageCache, VECTOR_SIZE,
+};
 
 /// The columns and the key of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +72,11 @@ impl Segment {
         cache: &Arc<PageCache>,
     ) -> SqlResult<Self> {
         Self::open_source(PageSource::for_file(file, byte_range, Some(Arc::clone(cache))))
+    }
+
+    /// Lets the columns have indexes, which are in `files`. Only the first call has an effect.
+    pub fn set_index_files(&self, files: impl IndexFiles + 'static) {
+        self.source.index_files.get_or_init(|| Box::new(files));
     }
 
     /// Opens a segment in memory.

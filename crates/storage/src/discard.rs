@@ -20,6 +20,7 @@ impl Storage {
     /// Returns the oldest generations of the recycle bin, until the disk has ample space beside the others.
     /// Until those fit their share of memory, it adds the ones that stay in memory before the ones in files.
     pub fn list_excess_generations(&self) -> Vec<TableId> {
+        self.evict_derived_files();
         let (mut space, state) = (self.files.measure_space(), self.state.load());
         let (mut sizes, mut kept_size) = (BTreeMap::<_, (u64, u64)>::new(), 0);
         for (_, table) in state.list_tables() {

@@ -54,7 +54,11 @@ impl Storage {
 
     /// Writes a checkpoint if a later one might not fit. Returns the space for deltas, if it is known.
     pub(crate) fn prepare_disk_space(&self) -> Option<DiskSpace> {
-        let space = self.files.measure_space()?;
+        let mut space = self.files.measure_space()?;
+        if !is_space_ample(space, 0) {
+            self.evict_derived_files();
+            space = self.files.measure_space()?;
+        }
         let is_due = |writer: &Writer| {
             writer.log_byte_count > space.compute_reserve() / LOG_RESERVE_DIVISOR
                 && !is_space_ample(space, writer.log_byte_count)

@@ -16,6 +16,7 @@ use rumordb_types::{SqlError, SqlResult};
 use serde::{Deserialize, Serialize};
 
 use crate::commit_cache::CommitCache;
+use crate::derived_files::DerivedFiles;
 use crate::encoding::{decode_value, encode_value};
 use crate::parity::Parity;
 use crate::storage::StorageOptions;
@@ -58,6 +59,7 @@ pub(crate) enum Blob {
 pub(crate) struct FileStore {
     pub page_cache: Arc<PageCache>,
     pub commit_cache: Arc<CommitCache>,
+    pub derived_files: Arc<DerivedFiles>,
     embedded_byte_count: u64,
     file_system: Arc<dyn FileSystem>,
     /// Precedes the paths of reads. It is empty, unless the files were set aside and are only read.
@@ -97,6 +99,7 @@ impl FileStore {
         Self {
             page_cache: PageCache::new(options.cache_byte_count / 8 * 7),
             commit_cache: Arc::new(CommitCache::new(options.cache_byte_count as u64 / 8)),
+            derived_files: Arc::new(DerivedFiles::new(file_system.clone())),
             embedded_byte_count: options.embedded_byte_count,
             file_system,
             root: PathBuf::new(),
@@ -165,9 +168,7 @@ impl FileStore {
         let file = self.file_system.create_file(&id.build_path())?;
         Ok(match id {
             FileId::Log(_) => file,
-            FileId::Segment(_) => {
-                Arc::new(IncrementallySyncedFile { file, written_byte_count: AtomicU64::new(0) })
-            }
+            FileId::Segment(_) => IncrementallySyncedFile::wrap_file(file),
         })
     }
 
@@ -308,9 +309,15 @@ pub(crate) fn convert_read_error(description: &str, error: io::Error) -> SqlErro
 
 /// A file that never has much more than [`SYNC_BYTE_COUNT`] unsynchronized bytes.
 #[derive(Debug)]
-struct IncrementallySyncedFile {
+pub(crate) struct IncrementallySyncedFile {
     file: Arc<dyn File>,
     written_byte_count: AtomicU64,
+}
+
+impl IncrementallySyncedFile {
+    pub fn wrap_file(file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(Self { file, written_byte_count: AtomicU64::new(0) })
+    }
 }
 
 impl File for IncrementallySyncedFile {

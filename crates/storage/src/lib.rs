@@ -23,6 +23,7 @@ mod commit_index;
 mod conflicts;
 mod damage;
 mod delta_selection;
+mod derived_files;
 mod digest;
 mod discard;
 mod disk_space;

@@ -78,6 +78,7 @@ impl Storage {
     /// Performs one checkpoint or batch of merges, and returns false if none was due. After an error
     /// none is due for a few seconds.
     pub fn run_maintenance(&self) -> SqlResult<bool> {
+        self.evict_derived_files();
         let mut maintenance = self.maintenance.lock();
         let now = self.clock.get_unix_microseconds();
         if maintenance
@@ -170,7 +171,9 @@ impl Storage {
         let referenced_files = manifest.list_referenced_files();
         created_files.retain(|file| !referenced_files.contains(file));
         created_files.into_iter().for_each(|file| self.files.remove_file(file));
-        manifest.remove_obsolete_files(&self.files, first_retained_number)
+        let result = manifest.remove_obsolete_files(&self.files, first_retained_number);
+        self.files.remove_orphaned_indexes();
+        result
     }
 
     fn run_next_task(&self, maintenance: &mut Maintenance, now: u64) -> SqlResult<bool> {

@@ -71,6 +71,8 @@ impl Storage {
         } else if !files.list_files()?.is_empty() {
             return Err(build_corruption_error("the storage directory", "it has no manifest"));
         }
+        files.derived_files.load_directory();
+        files.remove_orphaned_indexes();
         let (storage, damaged_logs) = Self::recover_state(files, manifest, clock, options)?;
         let is_copied = !damaged_logs.is_empty()
             && (storage.files.quarantine_files(None, &damaged_logs))

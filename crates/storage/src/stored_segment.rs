@@ -16,6 +16,7 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::commit_index::{CommitIndex, CommitIndexDescriptor};
+use crate::derived_files::SegmentIndexFiles;
 use crate::files::{Blob, FileId, FileRange, FileStore};
 use crate::operation::{Key, Provenance, Row, measure_heap_size};
 
@@ -131,6 +132,10 @@ impl StoredSegment {
                 Segment::open_file_range(files.open_file(*file)?, bytes.clone(), &files.page_cache)?
             }
         };
+        if let Some(FileId::Segment(segment_number)) = location.get_file() {
+            let files = files.derived_files.clone();
+            data.set_index_files(SegmentIndexFiles { files, segment_number });
+        }
         let flagged_rows = [&flags.masked, &flags.replayed, &flags.conflicting, &flags.pending];
         if flagged_rows.iter().any(|rows| rows.max() >= Some(data.get_row_count() as u32))
             || commits.get_byte_count() > u32::MAX.into()

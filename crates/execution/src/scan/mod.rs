@@ -34,6 +34,7 @@ use rumordb_types::{SqlResult, TableSchema};
 pub use self::difference::CutDifference;
 use self::filter::Filter;
 pub(crate) use self::filter::evaluate_predicate;
+pub use self::indexing::index_searched_column;
 pub(crate) use self::indexing::maintain_indexes;
 pub use self::overlay::{EncodedWrites, TableOverlay};
 pub use self::pruning::ScanPruner;

@@ -109,14 +109,24 @@ impl ScanPruner {
         &'a self,
         segment: &'a Segment,
     ) -> Option<(&'a rumordb_segment::Column, &'a [Value])> {
+        self.choose_searched_column(segment).map(|(_, column, values)| (column, values))
+    }
+
+    /// Does what [`Self::find_searchable_column`] does, and also returns the id of the column.
+    pub(super) fn choose_searched_column<'a>(
+        &'a self,
+        segment: &'a Segment,
+    ) -> Option<(ColumnId, &'a rumordb_segment::Column, &'a [Value])> {
         let candidates = self.constraints.iter().filter_map(|(id, constraint)| match constraint {
             Constraint::Values(values) if values.len() <= MAX_SEARCHED_VALUE_COUNT => Some((
+                *id,
                 segment.get_column(*id).filter(|column| column.is_searchable())?,
                 &values[..],
             )),
             _ => None,
         });
-        candidates.max_by_key(|(column, values)| estimate_value_count(column) / values.len() as u64)
+        candidates
+            .max_by_key(|(_, column, values)| estimate_value_count(column) / values.len() as u64)
     }
 
     /// Removes from the ascending `rows` those whose integers are outside a range.

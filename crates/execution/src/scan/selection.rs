@@ -17,10 +17,10 @@ use rumordb_types::hash::hash_value;
 use rumordb_types::{SqlResult, TableSchema};
 
 use super::ScanPruner;
-use super::indexing::index_searched_column;
+use super::indexing::{SEARCHES_PER_BUILD, index_searched_column, record_search};
 use super::pruning::list_vectors;
-use crate::TaskEnvironment;
 use crate::runtime::{TimeSlice, convert_join_error};
+use crate::{Executor, TaskEnvironment};
 
 /// Copying and joining a row costs about as much as scanning this many.
 const SCANNED_ROWS_PER_COPIED_ROW: usize = 64;
@@ -118,11 +118,9 @@ impl ScanPruner {
         }
         let row_limit = (count_vectors(&|_| true) * VECTOR_SIZE / SCANNED_ROWS_PER_COPIED_ROW)
             .clamp(MIN_ROW_LIMIT, MAX_ROW_LIMIT);
-        let selections = self.search_parts(&searches, key_hashes, row_limit).await?;
-        for (column, _) in
-            searches.iter().filter_map(|(part, _)| self.find_searchable_column(&part.segment))
-        {
-            index_searched_column(environment.get_executor(), column);
+        let selections = self.search_parts(&searches, key_hashes.clone(), row_limit).await?;
+        if key_hashes.is_none() {
+            self.record_searches(table, &searches, &selections, environment.get_executor());
         }
         let examined_row_count: usize = selections.iter().map(|(_, count)| count).sum();
         let rows = selections.into_iter().map(|(rows, _)| rows).collect::<Option<Vec<_>>>();
@@ -132,6 +130,27 @@ impl ScanPruner {
         let sources = searches.iter().map(|(part, _)| *part).zip(rows);
         let sources = sources.filter(|(_, rows)| !rows.is_empty()).collect();
         Ok(Some(FoundRows { sources, row_count, examined_row_count }))
+    }
+
+    /// Starts to build the indexes that `searches`, which had `selections` as results, have paid for.
+    fn record_searches(
+        &self,
+        table: &TableSchema,
+        searches: &[(&SnapshotPart, Vec<usize>)],
+        selections: &[PartSelection],
+        executor: &Arc<Executor>,
+    ) {
+        let costs =
+            searches.iter().zip(selections).filter_map(|(search, (rows, examined_count))| {
+                let (id, column, _) = self.choose_searched_column(&search.0.segment)?;
+                index_searched_column(executor, column, SEARCHES_PER_BUILD);
+                // A segment whose dictionary lacks the values, or in which too many rows match, needs no index.
+                let is_paid = rows.is_some() && (*examined_count > 0 || column.has_index());
+                Some((id, usize::from(is_paid) * search.1.len() * VECTOR_SIZE))
+            });
+        for (id, row_count) in costs.into_grouping_map().sum() {
+            record_search(executor, (table.id, id), row_count);
+        }
     }
 
     async fn search_parts(

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use arrow::buffer::ScalarBuffer;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_execution::{TaskEnvironment, TimeSlice};
+use rumordb_execution::{TaskEnvironment, TimeSlice, index_searched_column};
 use rumordb_kernels::{GroupTable, IntegerVector};
-use rumordb_segment::{Column, IndexReason, VECTOR_SIZE};
+use rumordb_segment::{Column, VECTOR_SIZE};
 use rumordb_storage::SnapshotPart;
 use rumordb_types::SqlResult;
 use rumordb_types::hash::{hash_integer, invert_integer_hash};
@@ -16,7 +16,6 @@ use super::aggregation::ViewProgram;
 use super::partial::{MatchedPartial, count_rows};
 use super::slopes::Shifts;
 use super::view::View;
-use crate::resources::reserve_memory;
 
 /// Correcting a row costs about as much as building the groups of this many.
 const BUILT_ROWS_PER_AFFECTED_ROW: usize = 16;
@@ -27,8 +26,6 @@ const MAX_AFFECTED_ROW_LIMIT: usize = 1 << 18;
 const MAX_UNLOCKED_AFFECTED_ROW_COUNT: usize = 4096;
 /// It also searches no larger column that lacks an index.
 const MAX_UNLOCKED_SEARCHED_ROW_COUNT: usize = 1 << 18;
-/// The temporary memory of building an index.
-const INDEX_BYTES_PER_ROW: usize = 12;
 
 /// Finding a key in a stored dictionary costs as much as searching this many rows, and so does
 /// correcting a row, which is read from several columns.
@@ -169,7 +166,6 @@ impl RowFinder<'_> {
         let Some(column) = column.filter(|_| !hashes.is_empty()) else {
             return Ok(Some(Vec::new()));
         };
-        let pool = self.environment.get_memory_pool();
         if column.get_row_count() > MAX_UNLOCKED_SEARCHED_ROW_COUNT
             && !column.has_index()
             && !self.is_locked
@@ -178,11 +174,8 @@ impl RowFinder<'_> {
             return Ok(codes.transpose()?.filter(Vec::is_empty).map(|_| Vec::new()));
         } else if column.get_row_count() > MAX_UNLOCKED_SEARCHED_ROW_COUNT
             && self.view.record_search(dimension, &self.environment.get_read_plan().cut)
-            && column.needs_index(IndexReason::RepeatedSearches)
-            && let Ok(_reservation) =
-                reserve_memory(pool, "index", INDEX_BYTES_PER_ROW * column.get_row_count())
         {
-            column.build_index()?;
+            index_searched_column(self.environment.get_executor(), column, 1);
         }
         let vector_indices = Vec::from_iter(0..column.get_row_count().div_ceil(VECTOR_SIZE));
         let search_rows = |hashes: &[u64]| {
@@ -207,6 +200,10 @@ impl RowFinder<'_> {
         // The search of one code is exact, so its rows need not be read to get their key.
         let mut found = Vec::new();
         for &hash in hashes {
+            // After the removal of the index, each key would cost a search of all rows.
+            if !column.has_index() {
+                return self.search_keys(dimension, Some(column), hashes, max_row_count);
+            }
             let rows = search_rows(&[hash])?.rows;
             let Some(rows) = rows.filter(|rows| found.len() + rows.len() <= max_row_count) else {
                 return Ok(None);
