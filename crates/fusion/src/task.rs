@@ -70,6 +70,7 @@ impl ScanTask {
                 read_partial_aggregates(
                     specification,
                     &program,
+                    &cache,
                     &schema,
                     &mut snapshot.parts,
                     &environment,

@@ -79,7 +79,7 @@ pub(crate) struct Accumulators {
     accumulators: Vec<Accumulator>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Accumulator {
     function: AggregateFunction,
     states: States,
@@ -88,9 +88,12 @@ struct Accumulator {
     is_positive_sum: bool,
     /// Whether each slot has an argument other than NULL. `None` while all slots with a row have.
     has_value: Option<Vec<bool>>,
+    /// For a count that has had no NULL argument, the index of an earlier such count. It then uses
+    /// the states of that one.
+    equal_count: Option<usize>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum States {
     I32(Vec<i32>),
     I64(Vec<i64>),
@@ -110,7 +113,8 @@ macro_rules! match_states {
 
 impl Accumulators {
     pub(crate) fn new(functions: impl IntoIterator<Item = AggregateFunction>) -> Self {
-        let build_accumulator = |function: AggregateFunction| Accumulator {
+        let mut first_count = None;
+        let build_accumulator = |(index, function): (usize, AggregateFunction)| Accumulator {
             function,
             states: match function {
                 AggregateFunction::FloatSum => States::I64(Vec::new()),
@@ -119,8 +123,11 @@ impl Accumulators {
             magnitude: 0,
             is_positive_sum: function.get_merge_function() == AggregateFunction::Sum,
             has_value: None,
+            equal_count: (function == AggregateFunction::Count)
+                .then(|| *first_count.get_or_insert(index))
+                .filter(|&first_index| first_index != index),
         };
-        let accumulators = functions.into_iter().map(build_accumulator).collect();
+        let accumulators = functions.into_iter().enumerate().map(build_accumulator).collect();
         Self { has_row: Vec::new(), accumulators }
     }
 
@@ -131,10 +138,14 @@ impl Accumulators {
         slots: &[u32],
         arguments: &[IntegerVector],
     ) -> SqlResult<()> {
+        self.separate_counts(arguments);
         for (index, argument) in arguments.iter().enumerate() {
             self.prepare_flags(index, argument);
         }
         for (accumulator, argument) in self.accumulators.iter_mut().zip(arguments) {
+            if accumulator.equal_count.is_some() {
+                continue;
+            }
             accumulator.add_values(slot_count, slots, argument)?;
             match (&mut accumulator.has_value, &argument.nulls) {
                 (Some(flags), Some(nulls)) => {
@@ -161,6 +172,8 @@ impl Accumulators {
     /// Returns the result of each function for the set bits of `slots`.
     pub(crate) fn read_results(&self, slots: &BooleanBuffer) -> Vec<IntegerVector> {
         let read_result = |accumulator: &Accumulator| {
+            let accumulator =
+                accumulator.equal_count.map_or(accumulator, |index| &self.accumulators[index]);
             let result = match_states!(&accumulator.states,
                 values => IntegerVector::measure_lanes(filter_values(values, slots).into())
             );
@@ -180,7 +193,18 @@ impl Accumulators {
     }
 
     fn list_positive_sums(&self) -> impl Iterator<Item = &Accumulator> {
-        self.accumulators.iter().filter(|accumulator| accumulator.is_positive_sum)
+        self.accumulators.iter().filter(|one| one.is_positive_sum && one.equal_count.is_none())
+    }
+
+    /// Gives each count states of its own if `arguments` can make it differ from its equal one.
+    fn separate_counts(&mut self, arguments: &[IntegerVector]) {
+        for (index, argument) in arguments.iter().enumerate() {
+            if let Some(other_index) = self.accumulators[index].equal_count
+                && (argument.nulls.is_some() || arguments[other_index].nulls.is_some())
+            {
+                self.accumulators[index] = self.accumulators[other_index].clone();
+            }
+        }
     }
 
     /// Creates the flags that become necessary when the accumulator with `index` gets `argument`.
@@ -238,6 +262,13 @@ impl Accumulator {
             sums.resize(slot_count, 0);
             scatter_values(sums, slots, &argument.replace_nulls(0_i32), |sum, value| {
                 sum + i64::from(value)
+            });
+            return Ok(());
+        }
+        if self.function == AggregateFunction::Count && argument.nulls.is_none() {
+            match_states!(&mut self.states, counts => {
+                counts.resize(slot_count, 0);
+                scatter_values(counts, slots, slots, |count, _| count + 1);
             });
             return Ok(());
         }
@@ -309,5 +340,40 @@ fn set_flags(flags: &mut Vec<bool>, slot_count: usize, slots: &[u32]) {
     // With few groups, every slot soon has a row.
     if slot_count > slots.len() || flags.contains(&false) {
         scatter_values(flags, slots, slots, |_, _| true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn counts_that_share_states_differ_after_their_first_null(
+            batches in vec(vec((0_u32..4, prop::array::uniform3(prop::bool::weighted(0.9))), 1..4), 1..6),
+        ) {
+            let mut accumulators = Accumulators::new([AggregateFunction::Count; 3]);
+            let mut expected = std::collections::BTreeMap::<u32, [i64; 3]>::new();
+            for rows in &batches {
+                let build_argument = |index: usize| {
+                    let nulls = rows.iter().map(|(_, is_valid)| is_valid[index]).collect();
+                    IntegerVector::repeat_value(Some(7), rows.len()).with_nulls(Some(nulls))
+                };
+                let slots = Vec::from_iter(rows.iter().map(|(slot, _)| *slot));
+                accumulators.add_rows(4, &slots, &[0, 1, 2].map(build_argument)).unwrap();
+                for (slot, is_valid) in rows {
+                    let counts = expected.entry(*slot).or_default().iter_mut();
+                    counts.zip(is_valid).for_each(|(count, &is_valid)| *count += i64::from(is_valid));
+                }
+            }
+            let results = accumulators.read_results(&accumulators.find_used_slots());
+            for (index, counts) in results.iter().enumerate() {
+                let expected = Vec::from_iter(expected.values().map(|counts| counts[index]));
+                prop_assert_eq!(counts.to_integers().to_vec(), expected);
+            }
+        }
     }
 }

@@ -86,21 +86,28 @@ impl GroupTable {
 
     /// Returns whether `keys` have so few combinations that [`Self::assign_dense_ids`] hashes each once.
     pub fn has_dense_keys(row_count: usize, keys: &[IntegerVector]) -> bool {
-        count_slots(&list_ranges(keys)) <= row_count as u128 / 2
+        let ranges = keys.iter().map(|key| KeyRange::from_key(&key.clone().into()));
+        is_dense(row_count, &Vec::from_iter(ranges))
     }
 
     /// Like [`Self::assign_ids`], but hashes once per combination of values if the keys have small
     /// ranges. It can then add groups without a row.
     pub fn assign_dense_ids(&mut self, row_count: usize, keys: &[IntegerVector]) -> Vec<u32> {
-        if !Self::has_dense_keys(row_count, keys) {
-            return self.assign_ids(row_count, keys);
+        self.assign_key_ids(row_count, &Vec::from_iter(keys.iter().cloned().map(GroupKey::from)))
+    }
+
+    /// Does what [`Self::assign_dense_ids`] does, for keys that can be codes. The table has their values.
+    pub fn assign_key_ids(&mut self, row_count: usize, keys: &[GroupKey]) -> Vec<u32> {
+        let decode_keys =
+            |keys: &[GroupKey]| Vec::from_iter(keys.iter().map(GroupKey::decode_values));
+        let ranges = Vec::from_iter(keys.iter().map(KeyRange::from_key));
+        if !is_dense(row_count, &ranges) {
+            return self.assign_ids(row_count, &decode_keys(keys));
         }
-        let group_keys: Vec<_> = keys.iter().cloned().map(GroupKey::from).collect();
-        let layout = SlotLayout { ranges: list_ranges(keys), copy_count: 1 };
-        let all_slots: Vec<u32> = (0..layout.count_slots() as u32).collect();
-        let all_keys = layout.read_keys(all_slots).into_iter().map(|key| key.values);
-        let ids = self.assign_ids(layout.count_slots(), &all_keys.collect::<Vec<_>>());
-        gather_values(&ids, &layout.compute_slots(row_count, &group_keys), |id| id)
+        let layout = SlotLayout { ranges, copy_count: 1 };
+        let all_keys = layout.read_keys((0..layout.count_slots() as u32).collect());
+        let ids = self.assign_ids(layout.count_slots(), &decode_keys(&all_keys));
+        gather_values(&ids, &layout.compute_slots(row_count, keys), |id| id)
     }
 
     /// Returns the values of each key, in the order of the group ids.
@@ -207,8 +214,8 @@ impl GroupTable {
     }
 }
 
-fn list_ranges(keys: &[IntegerVector]) -> Vec<KeyRange> {
-    keys.iter().map(|key| KeyRange::from_key(&key.clone().into())).collect()
+fn is_dense(row_count: usize, ranges: &[KeyRange]) -> bool {
+    count_slots(ranges) <= row_count as u128 / 2
 }
 
 /// Returns the hash of each of the `row_count` rows of `columns`. It is independent of the key hash,

@@ -34,6 +34,7 @@ mod shards;
 mod short_values;
 mod sort;
 mod summands;
+mod table_builder;
 mod take;
 mod vector;
 mod window;
@@ -70,6 +71,7 @@ pub use sort::SortedRows;
 pub use summands::{
     SummandUnit, Summands, convert_sums, split_decimals, split_floats, split_wide_decimals,
 };
+pub use table_builder::{BitmapBuilder, TableBuilder};
 pub use take::take_array;
 pub use vector::{Bounds, IntegerVector};
 

@@ -384,6 +384,11 @@ impl IntegerVector {
         self.to_lanes()
     }
 
+    /// Does what [`Self::to_integers`] does, with `replacement` for each NULL.
+    pub fn to_integers_or(&self, replacement: i64) -> ScalarBuffer<i64> {
+        self.replace_nulls(replacement)
+    }
+
     /// Returns the stored values as `T`, which must hold them.
     pub(crate) fn to_lanes<T: Lane>(&self) -> ScalarBuffer<T> {
         T::unwrap_buffer(&self.values).cloned().unwrap_or_else(|| {

@@ -178,7 +178,12 @@ impl Column {
     /// Like [`Self::open_cursor`], for a query that reads `vector_count` vectors. Unless they are
     /// few, their pages stay in the page cache.
     pub fn open_scan_cursor(&self, vector_count: usize) -> ColumnCursor {
-        ColumnCursor::new(self.clone(), VectorPages::for_scan(self, vector_count))
+        ColumnCursor::new(self.clone(), VectorPages::for_scan(self, vector_count, true))
+    }
+
+    /// Like [`Self::open_scan_cursor`], but adds no page to the page cache.
+    pub fn open_single_pass_cursor(&self, vector_count: usize) -> ColumnCursor {
+        ColumnCursor::new(self.clone(), VectorPages::for_scan(self, vector_count, false))
     }
 
     /// Starts to read the packed pages of `vector_indices` from the device, except the cached ones.

@@ -31,6 +31,8 @@ pub enum VectorPages {
 pub struct GroupReader {
     /// Whether the scan reads only a few vectors.
     is_sparse: bool,
+    /// Whether missed groups may enter the cache.
+    fills_cache: bool,
     /// The index of the group that was read last, and its pages unless the cache has refused them.
     last_group: Option<(usize, Option<Arc<PageGroup>>)>,
     /// The number of vectors that the scan reads after those of the groups so far, at least.
@@ -53,11 +55,12 @@ impl Cacheable for PageGroup {
 
 impl VectorPages {
     /// Returns the source for a scan of `vector_count` vectors of `column`.
-    pub fn for_scan(column: &Column, vector_count: usize) -> Self {
+    pub fn for_scan(column: &Column, vector_count: usize, fills_cache: bool) -> Self {
         let group_size = VECTORS_PER_GROUP.min(column.get_encoding().get_vectors().len());
         match column.get_source().cache.is_some() {
             true => Self::Cached(GroupReader {
                 is_sparse: vector_count * MIN_SCAN_DIVISOR < group_size,
+                fills_cache,
                 last_group: None,
                 remaining_vector_count: vector_count,
                 read_ahead_end: 0,
@@ -134,10 +137,10 @@ impl GroupReader {
             return Ok(Some(group));
         }
         let is_admitted = if self.is_sparse {
-            cache.admit_sparse_read(key, 0)
+            self.fills_cache && cache.admit_sparse_read(key, 0)
         } else {
             self.read_ahead(column, vector_index..vectors.len().min(vector_index + ahead_count));
-            cache.admit_column_pages()
+            self.fills_cache && cache.admit_column_pages()
         };
         let read_group = || PageGroup::read_group(reader, &vectors[start..end]);
         is_admitted.then(|| source.get_or_load(key, read_group)).transpose()

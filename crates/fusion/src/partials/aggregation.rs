@@ -56,8 +56,9 @@ pub(super) struct GroupCollector<'a> {
     finished_groups: Vec<Groups>,
 }
 
-/// Receives the indices of some rows, the keys of their groups, and the slopes of each affine result.
-pub(super) type SlopeVisitor<'a> = &'a mut dyn FnMut(&[u32], &[GroupKey], &[IntegerVector]);
+/// Receives the selected rows of a reader, the keys of their groups, and the slopes of each affine result.
+pub(super) type SlopeVisitor<'a> =
+    &'a mut dyn FnMut(&mut VectorReader, &[GroupKey], &[IntegerVector]);
 
 impl ViewProgram {
     pub fn compile_view(view: &ScanSpecification, pool: &Arc<dyn MemoryPool>) -> SqlResult<Self> {
@@ -226,7 +227,7 @@ impl GroupCollector<'_> {
             if let Some(visit_slopes) = &mut visit_slopes {
                 let pairs = IntegerExpression::evaluate_all(slope_arguments, reader)?;
                 let slopes: Vec<_> = pairs.iter().tuples().map(compute_slopes).try_collect()?;
-                visit_slopes(&reader.list_rows(), &keys, &slopes);
+                visit_slopes(reader, &keys, &slopes);
             }
             let arguments = results.iter().map(|&(_, index)| values[index].clone()).collect_vec();
             self.aggregator.add_rows(reader.get_row_count(), &keys, &arguments)

@@ -24,7 +24,7 @@ use super::partial::{Label, MatchedPartial, Partial, count_rows, list_excluded_r
 use super::slopes::{Shifts, apply_shifts, compute_effect};
 use super::view::View;
 use crate::resources::reserve_memory;
-use crate::scan::{EntryCodes, SegmentScan};
+use crate::scan::{EntryCodes, SegmentScan, VectorReader};
 
 /// Partial aggregates are corrected together until they have this many affected rows.
 const BATCH_ROW_COUNT: usize = 1 << 18;
@@ -260,9 +260,9 @@ impl Corrector<'_> {
             scan.set_lookup_table(index, || Ok(table));
         }
         let mut add_slopes = hashes.map(|hashes| {
-            |rows: &[u32], keys: &[GroupKey], slopes: &[IntegerVector]| {
-                let find_hash = |row| hashes[list.rows.partition_point(|other| other < row)];
-                let hashes = rows.iter().map(find_hash).collect_vec();
+            |reader: &mut VectorReader, keys: &[GroupKey], slopes: &[IntegerVector]| {
+                let find_hash = |row: &u32| hashes[list.rows.partition_point(|other| other < row)];
+                let hashes = reader.list_rows().iter().map(find_hash).collect_vec();
                 output.slope_groups.extend(build_slope_groups(&hashes, keys, slopes));
             }
         });

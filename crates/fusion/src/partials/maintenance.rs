@@ -45,10 +45,13 @@ pub(super) async fn maintain_periodically(executor: Weak<Executor>) {
             let (Some(executor), Some(view)) = (executor.upgrade(), view.upgrade()) else {
                 continue;
             };
-            let start_time = Instant::now();
+            let (start_time, own_node) = (Instant::now(), executor.get_network().get_node_id());
             let run = run_if_due(executor, view, node, &mut last_runs);
-            if let Ok(Err(error)) = tokio::time::timeout(RUN_TIMEOUT, run).await {
-                tracing::debug!(%error, "cannot maintain partial aggregates");
+            match tokio::time::timeout(RUN_TIMEOUT, run).await {
+                // That build has run on the background thread of the standby, and has delayed no query.
+                Ok(Ok(true)) if node != own_node => continue,
+                Ok(Err(error)) => tracing::debug!(%error, "cannot maintain partial aggregates"),
+                _ => {}
             }
             tokio::time::sleep(MAX_PAUSE.min(start_time.elapsed() * PAUSE_FACTOR)).await;
         }
@@ -68,19 +71,20 @@ fn list_runs(executor: &Executor) -> Vec<(Weak<View>, NodeId)> {
     runs
 }
 
+/// Returns whether a further run would build more.
 async fn run_if_due(
     executor: Arc<Executor>,
     view: Arc<View>,
     node: NodeId,
     last_runs: &mut LastRuns,
-) -> SqlResult<()> {
+) -> SqlResult<bool> {
     let key = (Arc::as_ptr(&view).addr(), node);
     let is_due = match node == executor.get_network().get_node_id() {
         true => view.get_usage().open_time.elapsed() >= LOCAL_INTERVAL,
         false => last_runs.get(&key).is_none_or(|(time, _)| time.elapsed() >= STANDBY_INTERVAL),
     };
     if !is_due || !executor.get_replication().is_ready() {
-        return Ok(());
+        return Ok(false);
     }
     let mut read_plan = executor.get_replication().choose_cut(&Default::default()).await?;
     // The runs of all nodes at that cut share one call to the owners of the dimensions.
@@ -91,14 +95,15 @@ async fn run_if_due(
         || read_plan.avoided_nodes.contains(&node)
         || last_runs.get(&key).is_some_and(|(_, cut)| *cut == read_plan.cut.vector)
     {
-        return Ok(());
+        return Ok(false);
     }
     last_runs.insert(key, (Instant::now(), read_plan.cut.vector.clone()));
     read_plan.replicas[view.partition.get_index()] = vec![node];
-    if run_view(&executor, &view, read_plan).await? {
+    let is_incomplete = run_view(&executor, &view, read_plan).await?;
+    if is_incomplete {
         last_runs.remove(&key);
     }
-    Ok(())
+    Ok(is_incomplete)
 }
 
 /// Returns whether a further run would build more.

@@ -3,7 +3,7 @@
 //! A *view* is the aggregation of a fused scan without the literals that usually vary (`definition`,
 //! `linear_sum`). For its large segments, a node keeps the view's groups (`aggregation`), with the rows
 //! that they exclude and the cut at which the dimensions were read, which is their *label* (`partial`,
-//! `view`). The second query of a view computes them, and merges those of similar segments (`build`).
+//! `view`). The second query of a view computes them, or the first if that adds little, and merges those of similar segments (`build`).
 //!
 //! A later task brings them to its own cut, whether that is newer, older or concurrent. It finds the
 //! rows of the dimensions that differ (`changes`, `dimensions`), and the rows of each segment that they
@@ -22,6 +22,7 @@ mod build;
 mod cache;
 mod changes;
 mod correction;
+mod covered_keys;
 mod definition;
 mod dimensions;
 mod discards;
@@ -31,6 +32,9 @@ mod maintenance;
 mod partial;
 mod reader;
 mod slope_collector;
+mod slope_matrix;
+mod slope_merge;
+mod slope_rows;
 mod slope_table;
 mod slopes;
 mod view;

@@ -22,7 +22,7 @@ use super::correction::{Corrector, list_labels};
 use super::definition::{Definition, Lifting, is_supported};
 use super::partial::{MatchedPartial, count_rows, list_parts};
 use super::view::{Purpose, View};
-use crate::lookup::{Audience, MISSING_LABEL_STATE};
+use crate::lookup::{Audience, CacheReader, MISSING_LABEL_STATE};
 use crate::scan::Program;
 use crate::specification::{Reduction, ScanSpecification};
 
@@ -35,6 +35,10 @@ const MAX_UNAWAITED_ROW_COUNT: usize = 1 << 18;
 /// One run of the maintenance builds one merged partial aggregate, or other segments with about this many
 /// rows. So a query that needs the same locks or owners waits only briefly.
 const STEP_ROW_COUNT: usize = 1 << 22;
+/// The first query of a view builds if it has to fetch this many keys, and one for each so many rows. It
+/// then costs several scans anyway.
+const MIN_FIRST_KEY_COUNT: usize = 1 << 18;
+const MAX_FIRST_ROWS_PER_KEY: usize = 4;
 /// If the owners of a dimension do not answer, a task asks again once for each so many rows of the view.
 /// A scan of those would load the owners far more.
 const ROWS_PER_RETRY: usize = 1 << 24;
@@ -42,15 +46,24 @@ const MAX_RETRY_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Removes the segments that partial aggregates serve from `parts`, and returns their output rows.
-/// `program` is that of `scan`, and `schema` that of its output. Returns `None` if it removes none.
+/// `program` and `blocks` are those of `scan`, and `schema` that of its output. Returns `None` if it removes none.
 pub(crate) async fn read_partial_aggregates(
     scan: &ScanSpecification,
     program: &Program,
+    blocks: &CacheReader,
     schema: &SchemaRef,
     parts: &mut Vec<SnapshotPart>,
     environment: &Arc<TaskEnvironment>,
 ) -> Option<Vec<RecordBatch>> {
     let (definition, view, candidates) = choose_view(scan, program, parts, environment)?;
+    view.permit_first_build(|| {
+        let key_count = blocks.estimate_uncached_keys(&scan.table, &candidates);
+        definition.group_filters.is_empty()
+            && !definition.view.is_per_segment
+            && key_count >= MIN_FIRST_KEY_COUNT.max(count_rows(&candidates) / MAX_FIRST_ROWS_PER_KEY)
+            // Only one thread builds a segment.
+            && candidates.len() >= 2 * environment.get_executor().get_thread_count()
+    });
     let mut partials =
         load_partials(&view, parts, &candidates, Purpose::Query, environment).await?;
     let candidate_ids: HashSet<_> = candidates.iter().map(|part| part.segment.get_id()).collect();

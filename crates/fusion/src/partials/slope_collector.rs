@@ -1,200 +1,230 @@
-//! Computes the slopes of one segment, by a counting sort of its rows by their dictionary codes.
+//! Sums the slopes of the rows with covered keys, by key and group.
+//!
+//! The scan of a segment only lists those rows (`slope_rows`). The rows of frequent keys are then added to a
+//! matrix that the members of a partial aggregate share (`slope_matrix`), unless that would be mostly empty.
+//! A counting sort turns the other rows into a table of their segment, and all tables are merged at the end.
 
+use arrow::buffer::BooleanBuffer;
+use datafusion::execution::memory_pool::MemoryReservation;
 use itertools::Itertools;
-use rumordb_kernels::{
-    GroupKey, GroupTable, IntegerVector, deduplicate_hashes, filter_values, gather_values,
-    map_values, pack_bits, scatter_values,
-};
-use rumordb_segment::{Column, VECTOR_SIZE};
+use rumordb_kernels::{GroupKey, GroupTable, Groups, IntegerVector, map_values};
+use rumordb_segment::VECTOR_SIZE;
 use rumordb_types::SqlResult;
-use rumordb_types::hash::hash_integer;
 
-use super::slope_table::{PageStorage, SlopeTable, SlopeWriter, build_overflow_error};
+use super::covered_keys::{KeyFinder, KeyList};
+use super::slope_matrix::{MAX_ELEMENT_COUNT, SlopeMatrix};
+use super::slope_merge::merge_tables;
+use super::slope_rows::SlopeRows;
+use super::slope_table::{PageStorage, SlopeTable, SlopeWriter};
+use crate::scan::{SegmentScan, VectorReader};
 
-/// The most temporary memory of a [`SlopeCollector`] with one affine result.
+/// The usual limit of the temporary memory of a [`SlopeCollector`] with one affine result.
 pub(super) const SLOPE_BYTES_PER_ROW: usize = 24;
-/// The slot of a row whose key is NULL or not covered.
-const NO_SLOT: u32 = u32::MAX;
+/// An upper estimate of the size of a [`SlopeTable`].
+pub(super) const TABLE_BYTES_PER_ROW: usize = 6;
+/// Sorting a row costs about as much as this many elements of a matrix.
+const MATRIX_ELEMENTS_PER_ROW: usize = 8;
 
-/// Each row of a covered key has a *slot*, and those of a key are consecutive.
-pub(super) struct SlopeCollector {
-    /// The ascending hashes of the covered keys.
-    hashes: Vec<u64>,
-    /// For each of those, the index after its last slot.
-    slot_ends: Vec<u32>,
-    has_all_keys: bool,
-    row_slots: Vec<u32>,
-    groups: GroupTable,
-    /// By slot. A row that the scan does not select has no slope, so its group does not matter.
-    group_ids: Vec<u32>,
-    /// `result_count` for each slot.
-    slopes: Vec<i64>,
-    result_count: usize,
+/// What the slopes of the members of one partial aggregate have in common.
+#[derive(Clone, PartialEq)]
+pub(super) struct SlopeLayout {
+    pub frequent_keys: KeyList,
+    /// Whether the other keys get slopes too.
+    pub covers_all_keys: bool,
+    pub group_key_count: usize,
+    /// The number of affine results.
+    pub result_count: usize,
 }
 
-/// The slopes of one segment, before their groups are those of a partial aggregate.
-pub(super) struct SegmentSlopes {
-    pub table: SlopeTable,
-    /// The keys of the groups of `table`. Some of those have no row.
-    pub group_keys: Vec<IntegerVector>,
-    pub group_count: usize,
+/// Lists the rows of one segment.
+pub(super) struct SlopeCollector {
+    layout: SlopeLayout,
+    /// Each is `None` if it would have no key.
+    frequent_rows: Option<(KeyFinder, SlopeRows)>,
+    other_rows: Option<(KeyFinder, SlopeRows)>,
+}
+
+/// The slopes of some segments, before their groups are those of a partial aggregate.
+pub(super) struct PendingSlopes {
+    pub layout: SlopeLayout,
+    /// The rows for the matrix, until it is known whether the segment is the first member.
+    rows: Option<(SlopeRows, MemoryReservation)>,
+    matrix: Option<SlopeMatrix>,
+    matrix_reservation: MemoryReservation,
+    tables: Vec<(SlopeTable, GroupTable)>,
+    table_reservation: MemoryReservation,
+    /// For each of `tables`.
+    storage: PageStorage,
 }
 
 impl SlopeCollector {
-    /// Returns a collector for the keys of `column` with at least `min_row_count` rows, and for a view
-    /// with `key_count` keys and `result_count` affine results. Returns `None` for 2^32 or more slopes.
+    /// Returns a collector for the keys in the stored column of `scan` with `column_index`. Without
+    /// `has_other_keys`, all of them are frequent.
     pub fn new(
-        column: &Column,
-        min_row_count: u32,
-        key_count: usize,
-        result_count: usize,
-    ) -> SqlResult<Option<Self>> {
-        let (mut hashes, mut row_slots) = read_codes(column)?;
-        // The element of each code is first its row count, and then its next slot.
-        let mut next_slots = vec![0; hashes.len() + 1];
-        scatter_values(&mut next_slots, &row_slots, &row_slots, |row_count, _| row_count + 1);
-        let (mut slot_ends, mut slot_count) = (Vec::new(), 0);
-        let (null_slot, code_slots) = next_slots.split_last_mut().expect("NULL has a code");
-        *null_slot = NO_SLOT;
-        for (code, next_slot) in code_slots.iter_mut().enumerate() {
-            let row_count = std::mem::replace(next_slot, NO_SLOT);
-            if row_count >= min_row_count {
-                (*next_slot, hashes[slot_ends.len()]) = (slot_count, hashes[code]);
-                slot_count += row_count;
-                slot_ends.push(slot_count);
-            }
+        layout: SlopeLayout,
+        scan: &SegmentScan,
+        column_index: usize,
+        has_other_keys: bool,
+    ) -> SqlResult<Self> {
+        let create_rows = |keys| SlopeRows::new(keys, layout.group_key_count, layout.result_count);
+        let (mut frequent_rows, mut other_rows) = (None, None);
+        if !layout.frequent_keys.is_empty() {
+            let finder = KeyFinder::new(&layout.frequent_keys, scan, column_index)?;
+            frequent_rows = Some((finder, create_rows(layout.frequent_keys.clone())));
         }
-        let has_all_keys = slot_ends.len() == hashes.len();
-        hashes.truncate(slot_ends.len());
-        hashes.shrink_to_fit();
-        if u32::try_from(slot_count as usize * result_count).is_err() {
-            return Ok(None);
+        if layout.covers_all_keys && has_other_keys {
+            let (keys, finder) = KeyFinder::for_all_keys(scan, column_index)?;
+            other_rows = Some((finder, create_rows(keys)));
         }
-        let mut codes = [0; VECTOR_SIZE];
-        for slots in row_slots.chunks_mut(VECTOR_SIZE) {
-            let codes = &mut codes[..slots.len()];
-            codes.copy_from_slice(slots);
-            let mut slots = slots.iter_mut();
-            scatter_values(&mut next_slots, codes, codes, move |next_slot: u32, _| {
-                slots.next().into_iter().for_each(|slot| *slot = next_slot);
-                next_slot.saturating_add(1)
-            });
-        }
-        Ok(Some(Self {
-            hashes,
-            slot_ends,
-            has_all_keys,
-            row_slots,
-            groups: GroupTable::new(key_count),
-            group_ids: vec![0; slot_count as usize],
-            slopes: vec![0; slot_count as usize * result_count],
-            result_count,
-        }))
+        Ok(Self { layout, frequent_rows, other_rows })
     }
 
-    /// Adds the `slopes` of `rows`, whose groups have `keys`. Fails if one exceeds 64 bits.
+    /// Returns whether [`Self::add_rows`] can have an effect.
+    pub fn has_keys(&self) -> bool {
+        self.frequent_rows.is_some() || self.other_rows.is_some()
+    }
+
+    /// Adds the `slopes` of the selected rows of `reader`, whose groups have `keys`. Fails if one
+    /// exceeds 64 bits.
     pub fn add_rows(
         &mut self,
-        rows: &[u32],
+        reader: &mut VectorReader,
         keys: &[GroupKey],
         slopes: &[IntegerVector],
     ) -> SqlResult<()> {
-        let slots = gather_values(&self.row_slots, rows, |slot| slot);
-        let mask = pack_bits(&slots, |slot| slot != NO_SLOT);
-        let slots = filter_values(&slots, &mask);
-        if slots.is_empty() {
-            return Ok(());
-        }
-        let select_key =
-            |key: &GroupKey| key.replace_values(key.values.filter_values(&mask)).decode_values();
-        let keys = keys.iter().map(select_key).collect_vec();
-        let ids = self.groups.assign_dense_ids(slots.len(), &keys);
-        scatter_values(&mut self.group_ids, &slots, &ids, |_, id| id);
-        for (result_index, slopes) in slopes.iter().enumerate() {
-            let mut slopes = slopes.filter_values(&mask);
-            let is_too_wide = |slopes: &IntegerVector| {
-                slopes.get_bounds().get_magnitude() > i64::MAX.unsigned_abs().into()
-            };
-            if is_too_wide(&slopes) {
-                slopes = slopes.compact_values();
-                if is_too_wide(&slopes) {
-                    return Err(build_overflow_error());
-                }
-            }
-            let (result_count, offset) = (self.result_count as u32, result_index as u32);
-            let indices = map_values(&slots, move |slot| slot * result_count + offset);
-            scatter_values(&mut self.slopes, &indices, &slopes.to_integers(), |_, slope| slope);
-            if let Some(nulls) = slopes.get_nulls() {
-                (!nulls.inner())
-                    .set_indices()
-                    .for_each(|row| self.slopes[indices[row] as usize] = 0);
-            }
+        let candidates = slopes.iter().map(find_nonzero_rows).reduce(|one, other| &one | &other);
+        let Some(mut candidates) = candidates else { return Ok(()) };
+        for (finder, rows) in self.frequent_rows.iter_mut().chain(&mut self.other_rows) {
+            let (mask, key_indices) = finder.find_keys(reader, &candidates)?;
+            rows.add_rows(&mask, key_indices, keys, slopes)?;
+            candidates = &candidates ^ &mask;
         }
         Ok(())
     }
 
+    /// Returns the memory that it has, and that [`Self::finish_slopes`] may need.
     pub fn get_byte_count(&self) -> usize {
-        let lists = [&self.slot_ends, &self.row_slots, &self.group_ids];
-        lists.iter().map(|list| size_of_val(&list[..])).sum::<usize>()
-            + size_of_val(&self.hashes[..])
-            + size_of_val(&self.slopes[..])
-            + self.groups.get_byte_count()
+        let lists = self.frequent_rows.iter().chain(&self.other_rows);
+        lists.map(|(finder, rows)| finder.get_byte_count() + rows.get_byte_count()).sum()
     }
 
-    pub fn finish_slopes(mut self, storage: PageStorage) -> SqlResult<SegmentSlopes> {
-        self.remove_zero_slopes();
-        let (result_count, group_count) = (self.result_count, self.groups.get_group_count());
-        let covered_hashes = (!self.has_all_keys).then(|| self.hashes.clone());
-        let mut writer = SlopeWriter::new(covered_hashes, result_count, group_count, storage);
-        let mut start = 0;
-        for (&hash, &end) in self.hashes.iter().zip(&self.slot_ends) {
-            let group_ids = self.group_ids[start..end as usize].iter().copied();
-            writer.add_entries(group_ids, &self.slopes[start * result_count..]);
-            writer.finish_key(hash)?;
-            start = end as usize;
-        }
-        let (table, group_keys) = (writer.finish_table()?, self.groups.read_keys());
-        Ok(SegmentSlopes { table, group_keys, group_count })
-    }
-
-    /// Removes the slots whose slopes are all zero, among them those of the rows that were not added.
-    fn remove_zero_slopes(&mut self) {
-        let result_count = self.result_count;
-        if !self.slopes.contains(&0) {
-            return;
-        }
-        let (mut start, mut slot_count) = (0, 0);
-        for end in &mut self.slot_ends {
-            for slot in start..*end as usize {
-                let mut slope_bits = 0;
-                for index in 0..result_count {
-                    let slope = self.slopes[slot * result_count + index];
-                    self.slopes[slot_count * result_count + index] = slope;
-                    slope_bits |= slope;
-                }
-                self.group_ids[slot_count] = self.group_ids[slot];
-                slot_count += usize::from(slope_bits != 0);
-            }
-            (start, *end) = (*end as usize, slot_count as u32);
-        }
+    /// Takes the memory of the result from `reservation`, which must cover [`Self::get_byte_count`].
+    /// `storage` is for each table that lasts until [`PendingSlopes::finish_table`].
+    pub fn finish_slopes(
+        self,
+        reservation: &MemoryReservation,
+        storage: PageStorage,
+    ) -> SqlResult<PendingSlopes> {
+        let split_memory = |size: usize| reservation.split(size.min(reservation.size()));
+        let is_dense = |rows: &mut SlopeRows| {
+            let element_count = rows.groups.get_group_count() * rows.keys.len() * rows.result_count;
+            element_count <= MAX_ELEMENT_COUNT.min(MATRIX_ELEMENTS_PER_ROW * rows.row_count)
+        };
+        let [mut frequent_rows, other_rows] =
+            [self.frequent_rows, self.other_rows].map(|list| list.map(|(_, rows)| rows));
+        let dense_rows = frequent_rows.take_if(is_dense);
+        let lists = frequent_rows.into_iter().chain(other_rows);
+        let tables: Vec<_> = lists.map(|rows| rows.sort_rows(storage.clone())).try_collect()?;
+        let rows_reservation = dense_rows.as_ref().map(|rows| split_memory(rows.get_byte_count()));
+        Ok(PendingSlopes {
+            layout: self.layout,
+            rows: dense_rows.zip(rows_reservation),
+            matrix: None,
+            matrix_reservation: reservation.new_empty(),
+            table_reservation: split_memory(tables.iter().map(measure_table).sum()),
+            tables,
+            storage,
+        })
     }
 }
 
-/// Returns the ascending hashes of the keys, and the index of each row's. That of NULL follows the last.
-fn read_codes(column: &Column) -> SqlResult<(Vec<u64>, Vec<u32>)> {
-    let row_count = column.get_row_count();
-    let mut cursor = column.open_scan_cursor(row_count.div_ceil(VECTOR_SIZE));
-    if let Some(dictionary) = column.get_dictionary() {
-        let mut codes = vec![0; row_count];
-        for (vector_index, vector_codes) in codes.chunks_mut(VECTOR_SIZE).enumerate() {
-            cursor.read_codes(vector_index, vector_codes)?;
+impl PendingSlopes {
+    /// Adds `other`, which has one segment and the same layout.
+    pub fn append_slopes(&mut self, other: Self) -> SqlResult<()> {
+        self.table_reservation.grow(other.table_reservation.free());
+        self.tables.extend(other.tables);
+        self.rows.take().into_iter().chain(other.rows).try_for_each(|rows| self.add_rows(rows))
+    }
+
+    /// Adds `rows` to the matrix, or to `tables` if the matrix would become too large.
+    fn add_rows(&mut self, (rows, reservation): (SlopeRows, MemoryReservation)) -> SqlResult<()> {
+        let SlopeLayout { frequent_keys, group_key_count, result_count, .. } = &self.layout;
+        let matrix = (self.matrix).get_or_insert_with(|| {
+            SlopeMatrix::new(frequent_keys.clone(), *group_key_count, *result_count)
+        });
+        let ids =
+            assign_ids(&mut matrix.groups, &rows.groups.read_keys(), rows.groups.get_group_count());
+        // The capacity of its vector doubles.
+        let byte_count = 2 * matrix.count_elements() * size_of::<i64>();
+        if matrix.count_elements() <= MAX_ELEMENT_COUNT
+            && self.matrix_reservation.try_resize(byte_count).is_ok()
+        {
+            return matrix.add_rows(rows, &ids);
         }
-        return Ok((dictionary.read_hashes()?, codes));
+        let table = rows.sort_rows(self.storage.clone())?;
+        self.table_reservation.grow(measure_table(&table).min(reservation.free()));
+        self.tables.push(table);
+        Ok(())
     }
-    let keys = IntegerVector::from_array(&cursor.read_rows(0..row_count)?)?;
-    let (hashes, mut codes) = deduplicate_hashes(&map_values(&keys.to_integers(), hash_integer));
-    if let Some(nulls) = keys.get_nulls() {
-        (!nulls.inner()).set_indices().for_each(|row| codes[row] = hashes.len() as u32);
+
+    /// Returns the table by the indices of `base`, which has the groups of the same rows once each.
+    pub async fn finish_table(
+        mut self,
+        base: &Groups,
+        storage: PageStorage,
+    ) -> SqlResult<SlopeTable> {
+        self.rows.take().into_iter().try_for_each(|rows| self.add_rows(rows))?;
+        let mut base_groups = GroupTable::new(base.keys.len());
+        let base_keys = base.keys.iter().map(|key| key.values.clone()).collect_vec();
+        let mut base_indices = vec![0; base.group_count];
+        for (id, index) in
+            assign_ids(&mut base_groups, &base_keys, base.group_count).into_iter().zip(0..)
+        {
+            base_indices[id as usize] = index;
+        }
+        let mut find_base_indices = |groups: &GroupTable| {
+            let ids = assign_ids(&mut base_groups, &groups.read_keys(), groups.get_group_count());
+            // A group that `base` lacks has no row, and so no entry.
+            map_values(&ids, |id| base_indices.get(id as usize).copied().unwrap_or(u32::MAX))
+        };
+        let SlopeLayout { frequent_keys, covers_all_keys, result_count, .. } = &self.layout;
+        let create_writer = |storage| {
+            let covered_hashes = (!covers_all_keys).then(|| frequent_keys.to_vec());
+            SlopeWriter::new(covered_hashes, *result_count, base.group_count, storage)
+        };
+        let tables = self.tables.iter().map(|(table, groups)| (table, find_base_indices(groups)));
+        let mut tables = tables.collect_vec();
+        let matrix_table;
+        if let Some(matrix) = self.matrix.take() {
+            let indices = find_base_indices(&matrix.groups);
+            if tables.is_empty() {
+                return matrix.write_table(&indices, create_writer(storage)).await;
+            }
+            matrix_table =
+                matrix.write_table(&indices, create_writer(self.storage.clone())).await?;
+            tables.push((&matrix_table, (0..base.group_count as u32).collect()));
+        }
+        merge_tables(&tables, create_writer(storage)).await
     }
-    Ok((hashes, codes))
+}
+
+fn measure_table((table, groups): &(SlopeTable, GroupTable)) -> usize {
+    table.get_byte_count() + groups.get_byte_count()
+}
+
+fn find_nonzero_rows(values: &IntegerVector) -> BooleanBuffer {
+    match values.get_bounds().min > 0 && values.get_nulls().is_none() {
+        true => BooleanBuffer::new_set(values.get_length()),
+        false => values.find_true_rows(),
+    }
+}
+
+/// Returns the id in `table` of each of `group_count` groups with `keys`.
+fn assign_ids(table: &mut GroupTable, keys: &[IntegerVector], group_count: usize) -> Vec<u32> {
+    let assign_slice = |start| {
+        let length = VECTOR_SIZE.min(group_count - start);
+        let slices = keys.iter().map(|key| key.slice_values(start, length)).collect_vec();
+        table.assign_ids(length, &slices)
+    };
+    (0..group_count).step_by(VECTOR_SIZE).flat_map(assign_slice).collect()
 }

@@ -1,15 +1,14 @@
 //! The slopes of some segments, sorted by the hash of their key, in compressed pages.
 //!
-//! An *entry* is the slope of one key in one group. All entries of a key are in one page, so a changed
-//! price costs one read. The pages beyond a limit are in a cache file, and memory has only their first hashes.
+//! The slope of one key in one group is the sum of their *entries*, which are usually one. All entries of a key
+//! are in one page, so a changed price costs one read. The pages beyond a limit are in a cache file, and memory has only their first hashes.
 
 use std::borrow::Cow;
 use std::mem::{replace, take};
 use std::ops::Range;
 use std::sync::Arc;
 
-use itertools::Itertools;
-use rumordb_execution::TimeSlice;
+use rumordb_kernels::{map_values, zip_values};
 use rumordb_segment::{decode_hashes, encode_hashes, pack_frame, unpack_frame};
 use rumordb_storage::{CacheFile, CachedBytes};
 use rumordb_types::{SqlError, SqlResult, SqlState};
@@ -17,6 +16,8 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 /// A page ends once it has this many keys or entries. It then has about 8 KiB.
 const PAGE_KEY_COUNT: usize = 1024;
 const PAGE_ENTRY_COUNT: usize = 4096;
+/// The entries of a key with more are summed by group.
+const MAX_UNSUMMED_ENTRY_COUNT: u32 = 16;
 /// The memory of a page without its bytes.
 const PAGE_OVERHEAD_BYTES: usize = 96;
 
@@ -53,13 +54,19 @@ enum PageBytes {
 
 /// A decoded page.
 #[derive(Default)]
-struct Page {
-    hashes: Vec<u64>,
+pub(super) struct Page {
+    pub hashes: Vec<u64>,
+    pub entries: SlopeEntries,
+}
+
+/// The entries of consecutive keys.
+#[derive(Default)]
+pub(super) struct SlopeEntries {
     /// For each key, the index after its last entry.
-    entry_ends: Vec<u32>,
-    group_indices: Vec<u32>,
+    pub entry_ends: Vec<u32>,
+    pub group_indices: Vec<u32>,
     /// The slopes of the first entry, then those of the second, and so on.
-    slopes: Vec<i64>,
+    pub slopes: Vec<i64>,
 }
 
 /// Creates a table from the entries of ascending keys.
@@ -77,75 +84,7 @@ pub(super) struct SlopeWriter {
     has_overflow: bool,
 }
 
-/// Reads the keys of a table in order.
-struct TableCursor<'a> {
-    table: &'a SlopeTable,
-    /// The index in the merged table of each group of `table`.
-    group_indices: &'a [u32],
-    next_page_index: usize,
-    page: Page,
-    key_index: usize,
-}
-
 impl SlopeTable {
-    /// Returns the sum of `tables`, which covers the keys that all of them cover. Each comes with the
-    /// indices of its groups among the `group_count` groups of the result.
-    pub async fn merge_tables(
-        tables: &[(&Self, Vec<u32>)],
-        group_count: usize,
-        storage: PageStorage,
-    ) -> SqlResult<Self> {
-        let lists = tables.iter().filter_map(|(table, _)| table.covered_hashes.clone());
-        let covered_hashes = lists.reduce(|mut hashes, other| {
-            hashes.retain(|hash| other.binary_search(hash).is_ok());
-            hashes
-        });
-        let result_count = tables.first().map_or(0, |(table, _)| table.result_count);
-        let mut writer = SlopeWriter::new(covered_hashes, result_count, group_count, storage);
-        // The current hash of each cursor is in a vector of its own, which is searched for each key.
-        let (mut cursors, mut hashes) = (Vec::new(), Vec::new());
-        for (table, group_indices) in tables {
-            let page = Page::default();
-            let mut cursor =
-                TableCursor { table, group_indices, next_page_index: 0, page, key_index: 0 };
-            if let Some(hash) = cursor.advance_key()? {
-                cursors.push(cursor);
-                hashes.push(hash);
-            }
-        }
-        let mut time_slice = TimeSlice::start();
-        while let Some(hash) = hashes.iter().copied().min() {
-            let is_covered = writer.table.covers_key(hash);
-            let mut mask =
-                hashes.iter().fold(0_u64, |mask, &one| mask << 1 | u64::from(one == hash));
-            let last_index = hashes.len() - 1;
-            // The indices descend, so the removal of a cursor moves none that is still in the mask.
-            while mask != 0 {
-                let index = last_index - mask.trailing_zeros() as usize;
-                mask &= mask - 1;
-                let TableCursor { page, group_indices, key_index, .. } = &cursors[index];
-                if is_covered {
-                    let entries = page.get_entries(*key_index);
-                    let groups = page.group_indices[entries.clone()].iter();
-                    writer.add_entries(
-                        groups.map(|&group| group_indices[group as usize]),
-                        &page.slopes[entries.start * result_count..],
-                    );
-                }
-                if let Some(next_hash) = cursors[index].advance_key()? {
-                    hashes[index] = next_hash;
-                } else {
-                    cursors.swap_remove(index);
-                    hashes.swap_remove(index);
-                }
-            }
-            if writer.finish_key(hash)? {
-                time_slice.yield_if_expired().await;
-            }
-        }
-        writer.finish_table()
-    }
-
     pub fn covers_all_keys(&self) -> bool {
         self.covered_hashes.is_none()
     }
@@ -179,15 +118,25 @@ impl SlopeTable {
                 page = self.read_page(page_index)?;
             }
             let Ok(key_index) = page.hashes.binary_search(&hash) else { continue };
-            for entry in page.get_entries(key_index) {
-                let slopes = &page.slopes[entry * self.result_count..][..self.result_count];
-                visit(hash_index, page.group_indices[entry] as usize, slopes)?;
+            let entries = &page.entries;
+            for entry in entries.find_start(key_index)..entries.find_start(key_index + 1) {
+                let slopes = &entries.slopes[entry * self.result_count..][..self.result_count];
+                visit(hash_index, entries.group_indices[entry] as usize, slopes)?;
             }
         }
         Ok(())
     }
 
-    fn read_page(&self, index: usize) -> SqlResult<Page> {
+    pub fn count_pages(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Iterates over the lowest hash of each page.
+    pub fn list_first_hashes(&self) -> impl Iterator<Item = u64> {
+        self.pages.iter().map(|page| page.first_hash)
+    }
+
+    pub fn read_page(&self, index: usize) -> SqlResult<Page> {
         let StoredPage { key_count, byte_count, bytes, .. } = &self.pages[index];
         let bytes = match bytes {
             PageBytes::Memory(bytes) => Cow::Borrowed(&**bytes),
@@ -201,38 +150,25 @@ impl SlopeTable {
     }
 }
 
-impl TableCursor<'_> {
-    /// Moves to the next key, and returns its hash.
-    #[inline]
-    fn advance_key(&mut self) -> SqlResult<Option<u64>> {
-        self.key_index += 1;
-        if self.key_index >= self.page.hashes.len() && self.next_page_index < self.table.pages.len()
-        {
-            (self.page, self.key_index) = (self.table.read_page(self.next_page_index)?, 0);
-            self.next_page_index += 1;
-        }
-        Ok(self.page.hashes.get(self.key_index).copied())
+impl SlopeEntries {
+    /// Returns the number of entries of the keys before `key_index`.
+    pub fn find_start(&self, key_index: usize) -> usize {
+        key_index.checked_sub(1).map_or(0, |previous| self.entry_ends[previous] as usize)
     }
 }
 
 impl Page {
-    fn get_entries(&self, key_index: usize) -> Range<usize> {
-        let start = key_index.checked_sub(1).map_or(0, |previous| self.entry_ends[previous]);
-        start as usize..self.entry_ends[key_index] as usize
-    }
-
     /// A slope is stored as its lower 32 bits, and as what their sign extension lacks, which is usually 0.
     fn encode_page(&mut self) -> Vec<u8> {
-        let count_entries = |key_index| self.get_entries(key_index).len() as u32;
-        let mut entry_counts = (0..self.hashes.len()).map(count_entries).collect_vec();
-        let get_lower_half = |&slope: &i64| (slope as u32) ^ 1 << 31;
-        let get_upper_half =
-            |&slope: &i64| (slope.wrapping_sub((slope as i32).into()) >> 32) as u32;
-        let mut bytes = Vec::new();
-        pack_frame(&mut entry_counts, &mut bytes);
-        pack_frame(&mut self.group_indices, &mut bytes);
-        pack_frame(&mut self.slopes.iter().map(get_lower_half).collect_vec(), &mut bytes);
-        pack_frame(&mut self.slopes.iter().map(get_upper_half).collect_vec(), &mut bytes);
+        let SlopeEntries { entry_ends, group_indices, slopes } = &mut self.entries;
+        let starts = [&[0], &entry_ends[..entry_ends.len() - 1]].concat();
+        let get_lower_half = |slope: i64| (slope as u32) ^ 1 << 31;
+        let get_upper_half = |slope: i64| (slope.wrapping_sub((slope as i32).into()) >> 32) as u32;
+        let mut bytes = Vec::with_capacity(4 * (self.hashes.len() + slopes.len()));
+        pack_frame(&mut zip_values(entry_ends, &starts, |end, start| end - start), &mut bytes);
+        pack_frame(group_indices, &mut bytes);
+        pack_frame(&mut map_values(slopes, get_lower_half), &mut bytes);
+        pack_frame(&mut map_values(slopes, get_upper_half), &mut bytes);
         encode_hashes(&self.hashes, &mut bytes);
         bytes
     }
@@ -250,13 +186,13 @@ impl Page {
         let group_indices = read_frame(entry_count as usize)?;
         let slope_count = entry_count as usize * result_count;
         let (lower_halves, upper_halves) = (read_frame(slope_count)?, read_frame(slope_count)?);
-        let join_halves = |(lower, upper): (u32, u32)| {
+        let join_halves = |lower: u32, upper: u32| {
             i64::from((lower ^ 1 << 31) as i32).wrapping_add(i64::from(upper) << 32)
         };
-        let slopes = lower_halves.into_iter().zip(upper_halves).map(join_halves).collect();
+        let slopes = zip_values(&lower_halves, &upper_halves, join_halves);
         let mut hashes = Vec::with_capacity(key_count);
         decode_hashes(bytes, &mut hashes)?;
-        Ok(Self { hashes, entry_ends, group_indices, slopes })
+        Ok(Self { hashes, entries: SlopeEntries { entry_ends, group_indices, slopes } })
     }
 }
 
@@ -282,28 +218,68 @@ impl SlopeWriter {
         }
     }
 
-    /// Adds to the entries of the current key in `group_indices`, which can repeat. `slopes` starts
-    /// with those of the first of them.
-    #[inline]
-    pub fn add_entries(&mut self, group_indices: impl Iterator<Item = u32>, slopes: &[i64]) {
-        // Most views have one affine result, for which the inner loop then disappears.
-        match self.table.result_count {
-            1 => self.add_slopes(group_indices, slopes, 1),
-            result_count => self.add_slopes(group_indices, slopes, result_count),
+    pub fn get_result_count(&self) -> usize {
+        self.table.result_count
+    }
+
+    /// Writes the keys with the ascending `hashes`. In `entries`, a key can have no entry, or several of one group.
+    pub fn write_entries(&mut self, hashes: &[u64], entries: &SlopeEntries) -> SqlResult<()> {
+        let (result_count, mut key_index) = (self.table.result_count, 0);
+        while key_index < hashes.len() {
+            key_index = self.copy_keys(hashes, entries, key_index)?;
+            let Some(&hash) = hashes.get(key_index) else { break };
+            let (start, end) = (entries.find_start(key_index), entries.find_start(key_index + 1));
+            if end - start > MAX_UNSUMMED_ENTRY_COUNT as usize {
+                let (groups, slopes) =
+                    (&entries.group_indices[start..end], &entries.slopes[start * result_count..]);
+                // Most views have one affine result, for which the inner loop then disappears.
+                match result_count {
+                    1 => self.add_slopes(groups, slopes, 1),
+                    _ => self.add_slopes(groups, slopes, result_count),
+                }
+                self.write_sums(hash)?;
+                key_index += 1;
+            }
         }
+        Ok(())
+    }
+
+    /// Writes the keys from `first_key_index` on as they are, until a page is full or a key has many
+    /// entries. Returns the index of the next key.
+    fn copy_keys(
+        &mut self,
+        hashes: &[u64],
+        entries: &SlopeEntries,
+        first_key_index: usize,
+    ) -> SqlResult<usize> {
+        let (Page { hashes: own_hashes, entries: own }, result_count) =
+            (&mut self.page, self.table.result_count);
+        let first_entry = entries.find_start(first_key_index);
+        let (mut key_index, mut start, mut entry_count) =
+            (first_key_index, first_entry as u32, own.group_indices.len() as u32);
+        while let Some(&end) = entries.entry_ends.get(key_index)
+            && end - start <= MAX_UNSUMMED_ENTRY_COUNT
+            && !is_page_full(own_hashes.len(), entry_count as usize)
+        {
+            if end > start {
+                entry_count += end - start;
+                own_hashes.push(hashes[key_index]);
+                own.entry_ends.push(entry_count);
+            }
+            (key_index, start) = (key_index + 1, end);
+        }
+        let Range { start, end } = first_entry..start as usize;
+        own.group_indices.extend_from_slice(&entries.group_indices[start..end]);
+        own.slopes.extend_from_slice(&entries.slopes[start * result_count..end * result_count]);
+        self.write_full_page().map(|()| key_index)
     }
 
     #[inline(always)]
-    fn add_slopes(
-        &mut self,
-        group_indices: impl Iterator<Item = u32>,
-        slopes: &[i64],
-        result_count: usize,
-    ) {
+    fn add_slopes(&mut self, group_indices: &[u32], slopes: &[i64], result_count: usize) {
         let (mut entry_count, mut has_overflow) = (self.entry_count, false);
         let (sums, has_entries) = (&mut self.sums[..], &mut self.has_entries[..]);
         let entry_groups = &mut self.entry_groups[..];
-        for (group_index, slopes) in group_indices.zip(slopes.chunks_exact(result_count)) {
+        for (&group_index, slopes) in group_indices.iter().zip(slopes.chunks_exact(result_count)) {
             entry_groups[entry_count] = group_index;
             entry_count += usize::from(!replace(&mut has_entries[group_index as usize], true));
             let sums = &mut sums[group_index as usize * result_count..][..result_count];
@@ -315,14 +291,10 @@ impl SlopeWriter {
         (self.entry_count, self.has_overflow) = (entry_count, self.has_overflow | has_overflow);
     }
 
-    /// Ends the current key, which has `hash`. Returns whether that has completed a page.
-    #[inline]
-    pub fn finish_key(&mut self, hash: u64) -> SqlResult<bool> {
-        let (page, result_count) = (&mut self.page, self.table.result_count);
+    /// Writes the sums of [`Self::add_slopes`] as the entries of the key with `hash`, and resets them.
+    fn write_sums(&mut self, hash: u64) -> SqlResult<()> {
+        let (page, result_count) = (&mut self.page.entries, self.table.result_count);
         let groups = &self.entry_groups[..take(&mut self.entry_count)];
-        if groups.is_empty() {
-            return Ok(false);
-        }
         page.group_indices.extend(groups.iter().map(|&group| {
             self.has_entries[group as usize] = false;
             group
@@ -335,14 +307,31 @@ impl SlopeWriter {
                 page.slopes.extend(sums.iter_mut().map(take));
             }
         }
-        let entry_count = page.group_indices.len();
-        page.hashes.push(hash);
-        page.entry_ends.push(entry_count as u32);
-        let is_full = page.hashes.len() >= PAGE_KEY_COUNT || entry_count >= PAGE_ENTRY_COUNT;
-        if is_full {
-            self.write_page()?;
+        self.close_key(hash)
+    }
+
+    /// Writes the key with `hash`, whose entries have `group_indices` and `slopes`.
+    pub fn write_key(&mut self, hash: u64, group_indices: &[u32], slopes: &[i64]) -> SqlResult<()> {
+        if group_indices.is_empty() {
+            return Ok(());
         }
-        Ok(is_full)
+        self.page.entries.group_indices.extend_from_slice(group_indices);
+        self.page.entries.slopes.extend_from_slice(slopes);
+        self.close_key(hash)
+    }
+
+    fn close_key(&mut self, hash: u64) -> SqlResult<()> {
+        let Page { hashes, entries } = &mut self.page;
+        hashes.push(hash);
+        entries.entry_ends.push(entries.group_indices.len() as u32);
+        self.write_full_page()
+    }
+
+    fn write_full_page(&mut self) -> SqlResult<()> {
+        match is_page_full(self.page.hashes.len(), self.page.entries.group_indices.len()) {
+            true => self.write_page(),
+            false => Ok(()),
+        }
     }
 
     /// Fails if a slope exceeds 64 bits.
@@ -371,13 +360,18 @@ impl SlopeWriter {
         };
         table.byte_count += PAGE_OVERHEAD_BYTES;
         table.pages.push(StoredPage { first_hash, key_count, byte_count, bytes });
-        let Page { hashes, entry_ends, group_indices, slopes } = &mut self.page;
+        let Page { hashes, entries: SlopeEntries { entry_ends, group_indices, slopes } } =
+            &mut self.page;
         hashes.clear();
         entry_ends.clear();
         group_indices.clear();
         slopes.clear();
         Ok(())
     }
+}
+
+fn is_page_full(key_count: usize, entry_count: usize) -> bool {
+    key_count >= PAGE_KEY_COUNT || entry_count >= PAGE_ENTRY_COUNT
 }
 
 pub(super) fn build_overflow_error() -> SqlError {
@@ -388,10 +382,12 @@ pub(super) fn build_overflow_error() -> SqlError {
 mod tests {
     use std::collections::BTreeMap;
 
+    use itertools::Itertools;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+    use crate::partials::slope_merge::merge_tables;
 
     const GROUP_COUNT: usize = 6000;
     const MEMORY: PageStorage = PageStorage { max_memory_size: usize::MAX, file: None };
@@ -403,12 +399,15 @@ mod tests {
         (0..3000).map(|key| key * (u64::MAX / 3000)).chain([u64::MAX]).collect()
     }
 
+    fn add_entry(entries: &mut Entries, key: (u64, usize), slopes: &[i64]) {
+        let sums = entries.entry(key).or_default();
+        *sums = [sums[0] + slopes[0], sums[1] + slopes[1]];
+    }
+
     fn read_entries(table: &SlopeTable) -> Entries {
         let (hashes, mut entries) = (list_hashes(), Entries::new());
         let insert_entry = |hash_index: usize, group_index, slopes: &[i64]| {
-            let previous =
-                entries.insert((hashes[hash_index], group_index), [slopes[0], slopes[1]]);
-            assert_eq!(previous, None);
+            add_entry(&mut entries, (hashes[hash_index], group_index), slopes);
             Ok(())
         };
         table.visit_entries(hashes.iter().copied(), insert_entry).unwrap();
@@ -417,60 +416,71 @@ mod tests {
 
     /// Adds the entries to `expected`, with the group index `group_indices` maps theirs to.
     fn generate_table(
-        covered_hashes: Option<Vec<u64>>,
         group_indices: &[u32],
         random: &mut StdRng,
         expected: &mut Entries,
     ) -> SlopeTable {
-        let hashes = covered_hashes.clone().unwrap_or_else(list_hashes);
-        let mut writer = SlopeWriter::new(covered_hashes, 2, GROUP_COUNT, MEMORY);
-        for hash in hashes {
+        let (hashes, mut entries) = (list_hashes(), SlopeEntries::default());
+        for &hash in &hashes {
             let is_popular = random.random_bool(0.002);
             for _ in 0..if is_popular { 20_000 } else { random.random_range(0..4) } {
                 let group_index = random.random_range(0..if is_popular { GROUP_COUNT } else { 3 });
                 let slopes = [8, 40].map(|shift| random.random::<i64>() >> shift >> (hash % 24));
-                writer.add_entries([group_index as u32].into_iter(), &slopes);
-                let sums = expected.entry((hash, group_indices[group_index] as usize)).or_default();
-                *sums = [sums[0] + slopes[0], sums[1] + slopes[1]];
+                entries.group_indices.push(group_index as u32);
+                entries.slopes.extend(slopes);
+                add_entry(expected, (hash, group_indices[group_index] as usize), &slopes);
             }
-            writer.finish_key(hash).unwrap();
+            entries.entry_ends.push(entries.group_indices.len() as u32);
         }
+        let mut writer = SlopeWriter::new(None, 2, GROUP_COUNT, MEMORY);
+        writer.write_entries(&hashes, &entries).unwrap();
         writer.finish_table().unwrap()
     }
 
     #[tokio::test]
-    async fn merged_table_has_the_sums_of_the_keys_that_all_tables_cover() {
+    async fn merged_table_has_the_sums_of_all_tables_and_one_entry_for_each_group_of_a_popular_key()
+    {
         let mut random = StdRng::seed_from_u64(1);
-        for key_steps in [&[1][..], &[1, 1, 1, 1], &[2, 1, 3]] {
+        for table_count in [0, 1, 3, 12] {
             let (mut tables, mut expected) = (Vec::new(), Entries::new());
-            for (offset, &step) in key_steps.iter().enumerate() {
+            for offset in 0..table_count {
                 let map_group = |index| ((index + offset) % GROUP_COUNT) as u32;
                 let group_indices = (0..GROUP_COUNT).map(map_group).collect_vec();
-                let covered = (step > 1).then(|| list_hashes().into_iter().step_by(step).collect());
-                let table = generate_table(covered, &group_indices, &mut random, &mut expected);
-                tables.push((table, group_indices));
+                tables.push((
+                    generate_table(&group_indices, &mut random, &mut expected),
+                    group_indices,
+                ));
             }
             let tables =
                 tables.iter().map(|(table, indices)| (table, indices.clone())).collect_vec();
-            let merged = SlopeTable::merge_tables(&tables, GROUP_COUNT, MEMORY).await.unwrap();
-            let covered = list_hashes().into_iter().filter(|&hash| merged.covers_key(hash));
-            let expected_keys = list_hashes().into_iter().step_by(key_steps.iter().product());
-            assert!(covered.eq(expected_keys));
-            expected.retain(|&(hash, _), _| merged.covers_key(hash));
+            let writer = SlopeWriter::new(None, 2, GROUP_COUNT, MEMORY);
+            let merged = merge_tables(&tables, writer).await.unwrap();
             assert!(read_entries(&merged) == expected);
+            let mut entry_counts = vec![0; list_hashes().len()];
+            let count_entry = |hash_index: usize, _, _: &[i64]| {
+                entry_counts[hash_index] += 1;
+                Ok(())
+            };
+            merged.visit_entries(list_hashes(), count_entry).unwrap();
+            assert!(entry_counts.iter().all(|&count| count <= GROUP_COUNT));
         }
     }
 
     #[test]
     fn extreme_slopes_round_trip_and_their_overflow_fails_the_table() {
         let write_table = |slopes: &[i64]| {
-            let mut writer = SlopeWriter::new(None, 2, 1, MEMORY);
-            writer.add_entries(std::iter::repeat_n(0, slopes.len() / 2), slopes);
-            writer.finish_key(0).and_then(|_| writer.finish_table())
+            let (mut writer, entry_count) =
+                (SlopeWriter::new(None, 2, 1, MEMORY), slopes.len() / 2);
+            let entries = SlopeEntries {
+                entry_ends: vec![entry_count as u32],
+                group_indices: vec![0; entry_count],
+                slopes: slopes.to_vec(),
+            };
+            writer.write_entries(&[0], &entries).and_then(|()| writer.finish_table())
         };
         for slopes in [[i64::MIN, i64::MAX], [-1, 1 << 31], [(1 << 31) - 1, -(1 << 31) - 1]] {
             assert_eq!(read_entries(&write_table(&slopes).unwrap())[&(0, 0)], slopes);
         }
-        assert!(write_table(&[i64::MAX, 0, 1, 0]).is_err());
+        assert!(write_table(&[i64::MAX / 16, 0].repeat(17)).is_err());
     }
 }

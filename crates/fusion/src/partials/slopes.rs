@@ -2,7 +2,7 @@
 //!
 //! `sum(quantity * price - discount)` is an affine function of each item's price, whose *slope* is the
 //! item's `sum(quantity)` in that group. A build computes the slopes of the frequent keys, or of all
-//! keys (`slope_collector`, `slope_table`), which are then *covered*. The *shift* of such a key costs its
+//! keys (`covered_keys`, `slope_collector`, `slope_table`), which are then *covered*. The *shift* of such a key costs its
 //! groups, and that of any other key costs a search for its rows.
 //!
 //! Rows that change later add signed *slope groups*, so that the built slopes stay valid.
@@ -10,45 +10,14 @@
 use arrow::array::Decimal128Array;
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
-use rumordb_kernels::{GroupTable, Groups, IntegerVector};
-use rumordb_segment::VECTOR_SIZE;
+use rumordb_kernels::{Groups, IntegerVector};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
-use super::slope_collector::SegmentSlopes;
-use super::slope_table::{PageStorage, SlopeTable};
+use super::slope_table::SlopeTable;
 
 /// The difference of the affine output, for the ascending hashes of the keys in whose rows nothing
 /// else differs. None is zero.
 pub(super) type Shifts = Vec<(u64, i128)>;
-
-/// Returns the sum of the `slopes` of some segments, by the indices of `base`, which has the groups of
-/// the same rows once each.
-pub(super) async fn merge_slopes(
-    slopes: &[SegmentSlopes],
-    base: &Groups,
-    storage: PageStorage,
-) -> SqlResult<SlopeTable> {
-    let mut table = GroupTable::new(base.keys.len());
-    let mut assign_ids = |keys: &[IntegerVector], row_count: usize| {
-        let assign_slice = |start| {
-            let length = VECTOR_SIZE.min(row_count - start);
-            let slices = keys.iter().map(|key| key.slice_values(start, length)).collect_vec();
-            table.assign_ids(length, &slices)
-        };
-        (0..row_count).step_by(VECTOR_SIZE).flat_map(assign_slice).collect_vec()
-    };
-    let base_keys = base.keys.iter().map(|key| key.values.clone()).collect_vec();
-    let mut group_indices = vec![0; base.group_count];
-    for (group_index, id) in assign_ids(&base_keys, base.group_count).into_iter().enumerate() {
-        group_indices[id as usize] = group_index as u32;
-    }
-    // A group that `base` lacks has no row, and so no entry.
-    let find_group = |id: u32| group_indices.get(id as usize).copied().unwrap_or(u32::MAX);
-    let tables = slopes.iter().map(|SegmentSlopes { table, group_keys, group_count }| {
-        (table, assign_ids(group_keys, *group_count).into_iter().map(find_group).collect())
-    });
-    SlopeTable::merge_tables(&tables.collect_vec(), base.group_count, storage).await
-}
 
 /// Adds the effect of `shifts`, whose keys `slopes` covers, to the results with `result_indices` of `base`.
 pub(super) fn apply_shifts(

@@ -17,6 +17,7 @@ use tokio::sync::OwnedMutexGuard;
 use super::aggregation::ViewProgram;
 use super::discards::{DiscardCounts, DiscardReason};
 use super::partial::{Label, MatchedPartial, Partial};
+use super::slope_collector::TABLE_BYTES_PER_ROW;
 use super::{PartialAggregates, PartialSummary};
 use crate::specification::ScanSpecification;
 
@@ -40,8 +41,6 @@ const FREE_SEARCH_COST_PER_SECOND: f64 = 2e7;
 const MAX_SEARCH_COST_PER_ROW: f64 = 2.0;
 /// The factor by which that limit grows each time, because such a build can fail to get the slopes.
 const SEARCH_LIMIT_GROWTH: f64 = 8.0;
-/// An upper estimate of the disk space for the slopes of all keys.
-const SLOPE_FILE_BYTES_PER_ROW: usize = 6;
 const ESTIMATED_PROGRAM_BYTES: usize = 16 << 10;
 const ESTIMATED_PARTIAL_BYTES: usize = 1 << 10;
 const ESTIMATED_KNOWN_ROW_BYTES: usize = 160;
@@ -55,6 +54,10 @@ pub(super) struct View {
     replacement_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether the task that holds `work_lock` builds.
     is_building: AtomicBool,
+    /// Whether a task that must build waits for `work_lock`.
+    has_waiting_build: AtomicBool,
+    /// Whether the next build is that of the first query.
+    has_first_build: AtomicBool,
     /// The number of steps that tasks have made.
     step_count: AtomicUsize,
     /// The number of partial aggregates that have been built.
@@ -145,6 +148,8 @@ impl View {
             partition,
             work_lock: Default::default(),
             is_building: AtomicBool::new(false),
+            has_waiting_build: AtomicBool::new(false),
+            has_first_build: AtomicBool::new(false),
             step_count: AtomicUsize::new(0),
             build_count: AtomicUsize::new(0),
             unavailable_build_count: AtomicUsize::new(0),
@@ -219,11 +224,9 @@ impl View {
         discarded.for_each(|(_, versions)| self.count_discard(&versions[0].0, reason));
     }
 
-    /// Returns the file for the slopes of `row_count` rows, unless the disk lacks the space.
-    pub fn open_slope_file(&self, storage: &Storage, row_count: usize) -> Option<Arc<CacheFile>> {
-        let byte_count =
-            usize::from(self.needs_all_slopes()) * SLOPE_FILE_BYTES_PER_ROW * row_count;
-        storage.has_space_for_cache(byte_count as u64).then_some(())?;
+    /// Returns the file for the slopes, unless the disk lacks space.
+    pub fn open_slope_file(&self, storage: &Storage) -> Option<Arc<CacheFile>> {
+        storage.has_space_for_cache(0).then_some(())?;
         let existing = self.state.lock().slope_file.upgrade();
         let file = existing.or_else(|| storage.create_cache_file().ok())?;
         self.state.lock().slope_file = Arc::downgrade(&file);
@@ -246,7 +249,7 @@ impl View {
         state.search_cost = (cost, Instant::now());
         let limit = MAX_SEARCH_COST_PER_ROW * row_count as f64 + free_cost;
         if cost > limit * SEARCH_LIMIT_GROWTH.powi(state.excess_count)
-            && storage.has_space_for_cache((SLOPE_FILE_BYTES_PER_ROW * row_count) as u64)
+            && storage.has_space_for_cache((TABLE_BYTES_PER_ROW * row_count) as u64)
         {
             (state.search_cost.0, state.excess_count) = (0.0, state.excess_count + 1);
             for partial in state.list_partials() {
@@ -268,6 +271,7 @@ impl View {
     /// Waits for the turn of a task, and returns `None` if the task that has it makes no progress.
     /// A task that `needs_build` waits as for a build, since the holder may be about to start one.
     pub async fn acquire_lock(&self, needs_build: bool) -> Option<OwnedMutexGuard<()>> {
+        self.has_waiting_build.fetch_or(needs_build, Relaxed);
         let mut lock = std::pin::pin!(Arc::clone(&self.work_lock).lock_owned());
         loop {
             let step_count = self.step_count.load(Relaxed);
@@ -293,8 +297,13 @@ impl View {
 
     fn begin_turn(&self, guard: OwnedMutexGuard<()>) -> OwnedMutexGuard<()> {
         self.is_building.store(false, Relaxed);
+        self.has_waiting_build.store(false, Relaxed);
         self.record_progress();
         guard
+    }
+
+    pub fn has_waiting_build(&self) -> bool {
+        self.has_waiting_build.load(Relaxed)
     }
 
     /// Shows the waiting tasks that the work on a segment has ended.
@@ -324,6 +333,21 @@ impl View {
         let backoff = &mut self.state.lock().backoffs[purpose as usize];
         backoff.remaining_task_count = (1 << backoff.failure_count) - 1;
         backoff.failure_count = MAX_BACKOFF_EXPONENT.min(backoff.failure_count + 1);
+    }
+
+    /// Lets the first query of the view build, if `is_cheap` says that this adds little to its cost.
+    pub fn permit_first_build(&self, is_cheap: impl FnOnce() -> bool) {
+        let is_first =
+            |backoff: &Backoff| backoff.failure_count == 0 && backoff.remaining_task_count > 0;
+        if is_first(&self.state.lock().backoffs[Purpose::Query as usize]) && is_cheap() {
+            self.has_first_build.store(true, Relaxed);
+            self.state.lock().backoffs[Purpose::Query as usize].remaining_task_count = 0;
+        }
+    }
+
+    /// Returns whether a build is the first since [`Self::permit_first_build`] has had an effect.
+    pub fn take_first_build(&self) -> bool {
+        self.has_first_build.swap(false, Relaxed)
     }
 
     /// Returns whether a task must not build, and counts it if so.

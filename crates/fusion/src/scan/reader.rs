@@ -33,6 +33,8 @@ pub(crate) struct VectorReader<'a> {
     scan: &'a SegmentScan,
     /// If set, the rows outside it are not visible.
     pub value_range: Option<ValueRange>,
+    /// Whether the pages that it reads from a file may enter the page cache.
+    pub fills_cache: bool,
     /// The state of each input column.
     columns: Vec<ColumnState>,
     /// The state of each lookup, for the selected rows.
@@ -66,6 +68,7 @@ impl<'a> VectorReader<'a> {
         Self {
             scan,
             value_range: None,
+            fills_cache: true,
             columns: (0..column_count).map(|_| ColumnState::default()).collect(),
             lookups: scan.program.lookups.iter().map(|_| LookupState::default()).collect(),
             expansion: Expansion::new(scan.program.lookups.len()),
@@ -239,7 +242,7 @@ impl<'a> VectorReader<'a> {
     }
 
     /// Reads a stored column of an integer type, or a column of a lookup in its encoding.
-    pub(super) fn read_vector(&mut self, index: usize) -> SqlResult<IntegerVector> {
+    pub fn read_vector(&mut self, index: usize) -> SqlResult<IntegerVector> {
         if let Some(values) = &self.columns[index].selected_values {
             return Ok(values.clone());
         }
@@ -263,11 +266,7 @@ impl<'a> VectorReader<'a> {
     }
 
     /// Reads the codes of the stored column `index` in `domain`.
-    pub(super) fn read_codes(
-        &mut self,
-        index: usize,
-        domain: &Domain,
-    ) -> SqlResult<ScalarBuffer<u32>> {
+    pub fn read_codes(&mut self, index: usize, domain: &Domain) -> SqlResult<ScalarBuffer<u32>> {
         let first_value = domain.range_start.unwrap_or(0).into();
         Ok(self.read_selected(index)?.to_indices(first_value, domain.entry_count as u32))
     }
@@ -425,7 +424,10 @@ impl<'a> VectorReader<'a> {
     /// Returns `None` for a column that the segment lacks.
     fn open_cursor(&mut self, index: usize) -> Option<&mut ColumnCursor> {
         let column = self.scan.get_column(index)?;
-        let open_cursor = || column.open_scan_cursor(self.scan.vector_indices.len());
+        let open_cursor = || match self.fills_cache {
+            true => column.open_scan_cursor(self.scan.vector_indices.len()),
+            false => column.open_single_pass_cursor(self.scan.vector_indices.len()),
+        };
         Some(self.columns[index].cursor.get_or_insert_with(open_cursor))
     }
 }

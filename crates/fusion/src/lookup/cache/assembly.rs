@@ -57,14 +57,19 @@ pub(super) struct Assembly {
 
 /// The keys of consecutive tasks.
 pub(super) struct Wave {
-    /// The union of each task, and the indices in `unknown_keys` of those that it lacks.
-    unions: Vec<(KeyUnion, Range<usize>)>,
+    tasks: Vec<TaskKeys>,
     /// The ascending hashes of the keys that no existing block has.
     pub unknown_keys: ScalarBuffer<u64>,
 }
 
-/// The values of each segment in the range of one task.
-type TaskValues = Vec<EntryValues>;
+/// The keys in the range of one task.
+struct TaskKeys {
+    union: KeyUnion,
+    /// For each segment, the entry of its first key in the range.
+    first_entries: Vec<usize>,
+    /// The indices in [`Wave::unknown_keys`] of those that `union` lacks.
+    unknown_indices: Range<usize>,
+}
 
 impl Assembly {
     /// Prepares the blocks of `key_columns` with `columns`. It takes known values from `contents`.
@@ -89,8 +94,8 @@ impl Assembly {
                 false => column.estimate_key_count() * size_of::<u64>(),
             };
             let keys = contents.blocks.get(&column.get_block_id()).map(|block| block.keys.clone());
-            let column = column.clone();
-            jobs.push(move || KeySource::open_source(column, keys, is_streamed));
+            let (column, column_count) = (column.clone(), columns.len());
+            jobs.push(move || KeySource::open_source(column, keys, is_streamed, column_count));
         }
         byte_count += key_count.min(max_running_key_count)
             * (BYTES_PER_KEY - size_of::<u64>() + BYTES_PER_VALUE * columns.len());
@@ -139,13 +144,11 @@ impl Assembly {
             let ranges = &assembly.task_ranges[index * tasks_per_wave..][..tasks_per_wave];
             let wave = assembly.unite_keys(ranges).await?;
             let fetched = fetch_block(wave.unknown_keys.clone()).await?;
-            SqlResult::Ok((index, assembly.distribute_values(wave, fetched).await?))
+            assembly.distribute_values(wave, fetched).await
         };
         let waves = stream::iter(0..self.wave_count).map(run_wave);
-        let mut waves: Vec<_> =
-            waves.buffer_unordered(CONCURRENT_WAVE_COUNT).boxed().try_collect().await?;
-        waves.sort_by_key(|(index, _)| *index);
-        self.concatenate_values(waves.into_iter().flat_map(|(_, values)| values).collect()).await
+        waves.buffer_unordered(CONCURRENT_WAVE_COUNT).boxed().try_collect::<()>().await?;
+        self.list_blocks().await
     }
 
     /// Returns all keys as one wave, for [`Self::finish_blocks`].
@@ -162,8 +165,8 @@ impl Assembly {
         wave: Wave,
         fetched: Block,
     ) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
-        let values = self.distribute_values(wave, fetched).await?;
-        self.concatenate_values(values).await
+        self.distribute_values(wave, fetched).await?;
+        self.list_blocks().await
     }
 
     fn is_parallel(&self) -> bool {
@@ -177,51 +180,50 @@ impl Assembly {
             let (segments, sources) = (Arc::clone(&self.segments), Arc::clone(&self.sources));
             move || {
                 let lists = segments.iter().map(|segment| segment.read_range(&range));
-                Ok(KeyUnion::unite_keys(&lists.collect::<SqlResult<Vec<_>>>()?, &sources))
+                let (first_entries, lists): (Vec<_>, Vec<_>) = lists.collect::<SqlResult<_>>()?;
+                let (union, unknown_keys) = KeyUnion::unite_keys(&lists, &sources);
+                Ok((TaskKeys { union, first_entries, unknown_indices: 0..0 }, unknown_keys))
             }
         };
         let jobs = task_ranges.iter().cloned().map(unite_range).collect();
         let results = run_jobs(jobs, self.is_parallel()).await?;
         let mut unknown_keys = Vec::with_capacity(results.iter().map(|(_, keys)| keys.len()).sum());
-        let append_keys = |(union, keys): (KeyUnion, Vec<u64>)| {
+        let append_keys = |(task, keys): (TaskKeys, Vec<u64>)| {
             let start = unknown_keys.len();
             unknown_keys.extend(keys);
-            (union, start..unknown_keys.len())
+            TaskKeys { unknown_indices: start..unknown_keys.len(), ..task }
         };
-        let unions = results.into_iter().map(append_keys).collect();
-        Ok(Wave { unions, unknown_keys: unknown_keys.into() })
+        let tasks = results.into_iter().map(append_keys).collect();
+        Ok(Wave { tasks, unknown_keys: unknown_keys.into() })
     }
 
-    async fn distribute_values(&self, wave: Wave, fetched: Block) -> SqlResult<Vec<TaskValues>> {
+    /// Writes the values of the keys of `wave` to their segments.
+    async fn distribute_values(&self, wave: Wave, fetched: Block) -> SqlResult<()> {
         if !fetched.hashes.ptr_eq(&wave.unknown_keys) && fetched.hashes != wave.unknown_keys
             || fetched.values.matches.len() != fetched.hashes.len()
         {
             return Err(build_protocol_error("expected a reply for each requested key"));
         }
-        let distribute = |(union, entries): (KeyUnion, Range<usize>)| {
+        let distribute = |TaskKeys { union, first_entries, unknown_indices }| {
             let (values, columns) = (fetched.values.clone(), Arc::clone(&self.columns));
-            move || Ok(union.distribute_values(&values, entries, &columns))
-        };
-        run_jobs(wave.unions.into_iter().map(distribute).collect(), self.is_parallel()).await
-    }
-
-    async fn concatenate_values(
-        self,
-        task_values: Vec<TaskValues>,
-    ) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
-        let mut segment_pieces = vec![Vec::new(); self.segments.len()];
-        for values in task_values {
-            segment_pieces.iter_mut().zip(values).for_each(|(pieces, piece)| pieces.push(piece));
-        }
-        let build_block = |(index, pieces): (usize, Vec<EntryValues>)| {
-            let (segments, columns) = (Arc::clone(&self.segments), Arc::clone(&self.columns));
+            let segments = Arc::clone(&self.segments);
             move || {
-                let values = EntryValues::concatenate_pieces(&pieces, &columns);
-                segments[index].finish_block(values)
+                union.distribute_values(&values, unknown_indices, &columns, |index, values| {
+                    segments[index].write_values(first_entries[index], values);
+                });
+                Ok(())
             }
         };
-        let jobs = segment_pieces.into_iter().enumerate().map(build_block).collect();
-        run_jobs(jobs, self.is_parallel()).await
+        run_jobs(wave.tasks.into_iter().map(distribute).collect(), self.is_parallel()).await?;
+        Ok(())
+    }
+
+    async fn list_blocks(self) -> SqlResult<Vec<(BlockId, SegmentBlock)>> {
+        let finish_block = |index: usize| {
+            let (segments, columns) = (Arc::clone(&self.segments), Arc::clone(&self.columns));
+            move || segments[index].finish_block(&columns)
+        };
+        run_jobs((0..self.segments.len()).map(finish_block).collect(), self.is_parallel()).await
     }
 }
 

@@ -1,14 +1,14 @@
-//! The keys of a segment whose block is being built, by ranges of hashes.
+//! The keys of a segment whose block is being built, and their values, by ranges of hashes.
 
 use std::sync::Arc;
 
 use arrow::buffer::ScalarBuffer;
 use parking_lot::Mutex;
-use rumordb_kernels::find_slice;
+use rumordb_kernels::{BitmapBuilder, TableBuilder, find_slice};
 use rumordb_segment::{Dictionary, FingerprintBuilder};
 use rumordb_types::{HashRange, SqlError, SqlResult};
 
-use super::block::{EntryValues, SegmentBlock};
+use super::block::{CachedColumn, EntryValues, SegmentBlock};
 use super::segment_keys::StoredKeys;
 use super::state::{BlockId, KeyColumn};
 
@@ -17,6 +17,14 @@ pub(super) struct KeySource {
     /// The ascending hashes, unless each range is read from the stored dictionary.
     hashes: Option<ScalarBuffer<u64>>,
     keys: BlockKeys,
+    /// [`KeySource::finish_block`] takes them.
+    values: Mutex<Option<PendingValues>>,
+}
+
+struct PendingValues {
+    matches: BitmapBuilder,
+    columns: Vec<TableBuilder>,
+    written_count: usize,
 }
 
 enum BlockKeys {
@@ -36,6 +44,7 @@ impl KeySource {
         column: KeyColumn,
         known_keys: Option<Arc<StoredKeys>>,
         is_streamed: bool,
+        column_count: usize,
     ) -> SqlResult<Self> {
         let (hashes, keys) = match known_keys {
             Some(keys) if is_streamed || keys.get_hashes().is_some() => {
@@ -52,7 +61,16 @@ impl KeySource {
                 (Some(hashes), BlockKeys::Complete(keys.into()))
             }
         };
-        Ok(Self { column, hashes, keys })
+        let key_count = match &keys {
+            BlockKeys::Complete(keys) => keys.get_count(),
+            BlockKeys::Pending(_) => get_dictionary(&column).get_entry_count(),
+        };
+        let values = PendingValues {
+            matches: BitmapBuilder::new(key_count),
+            columns: (0..column_count).map(|_| TableBuilder::new(key_count)).collect(),
+            written_count: 0,
+        };
+        Ok(Self { column, hashes, keys, values: Some(values).into() })
     }
 
     pub fn prefetch_range(&self, range: &HashRange) {
@@ -61,11 +79,11 @@ impl KeySource {
         }
     }
 
-    /// Returns the ascending hashes in `range`.
-    pub fn read_range(&self, range: &HashRange) -> SqlResult<ScalarBuffer<u64>> {
+    /// Returns the entry of the first hash in `range`, and those ascending hashes.
+    pub fn read_range(&self, range: &HashRange) -> SqlResult<(usize, ScalarBuffer<u64>)> {
         if let Some(hashes) = &self.hashes {
             let indices = find_slice(hashes, range);
-            return Ok(hashes.slice(indices.start, indices.len()));
+            return Ok((indices.start, hashes.slice(indices.start, indices.len())));
         }
         let (first_code, hashes) = get_dictionary(&self.column).read_hash_range(range)?;
         if let BlockKeys::Pending(builder) = &self.keys
@@ -73,11 +91,25 @@ impl KeySource {
         {
             builder.add_hashes(first_code, &hashes);
         }
-        Ok(hashes)
+        Ok((first_code, hashes))
     }
 
-    /// Returns the block with `values`, once each range has been read.
-    pub fn finish_block(&self, values: EntryValues) -> SqlResult<(BlockId, SegmentBlock)> {
+    /// Sets the values of the keys from `first_entry` on.
+    pub fn write_values(&self, first_entry: usize, values: &EntryValues) {
+        let Some(pending) = &mut *self.values.lock() else { return };
+        pending.matches.write_piece(first_entry, &values.matches);
+        for (builder, (_, piece)) in pending.columns.iter_mut().zip(&values.columns) {
+            builder.write_piece(first_entry, piece);
+        }
+        pending.written_count += values.matches.len();
+    }
+
+    /// Returns the block with `columns`, once the values of each range have been written.
+    pub fn finish_block(
+        &self,
+        columns: &[Arc<CachedColumn>],
+    ) -> SqlResult<(BlockId, SegmentBlock)> {
+        let pending = self.values.lock().take().expect("a source has one block");
         let keys = match &self.keys {
             BlockKeys::Complete(keys) => Arc::clone(keys),
             BlockKeys::Pending(builder) => {
@@ -86,11 +118,14 @@ impl KeySource {
                     .into()
             }
         };
-        let (key_count, value_count) = (keys.get_count(), values.matches.len());
+        let (key_count, value_count) = (keys.get_count(), pending.written_count);
         if key_count != value_count {
             let message = format!("a block of {key_count} keys has {value_count} values");
             return Err(SqlError::internal(message));
         }
+        let tables = pending.columns.into_iter().map(TableBuilder::finish_table);
+        let columns = columns.iter().cloned().zip(tables).collect();
+        let values = EntryValues { matches: pending.matches.finish_bitmap(), columns };
         Ok((self.column.get_block_id(), SegmentBlock { keys, values }))
     }
 }

@@ -69,21 +69,24 @@ impl KeyUnion {
         keys
     }
 
-    /// Returns the values of each segment's keys. Those of the unknown keys are `entries` of `fetched`.
+    /// Calls `visit` with the index of each segment and the values of its keys. Those of the unknown keys are `entries` of `fetched`.
     pub fn distribute_values(
         mut self,
         fetched: &EntryValues,
         entries: Range<usize>,
         columns: &[Arc<CachedColumn>],
-    ) -> Vec<EntryValues> {
+        visit: impl Fn(usize, &EntryValues),
+    ) {
         self.pieces.push(fetched.slice_entries(entries));
         let mut values = EntryValues::concatenate_pieces(&self.pieces, columns);
         if !self.entries.is_empty() {
             values = values.take_entries(&self.entries);
         }
-        match self.segment_indices {
-            Some(lists) => lists.iter().map(|indices| values.take_entries(indices)).collect(),
-            None => vec![values],
+        let Some(lists) = self.segment_indices else { return visit(0, &values) };
+        // The first values of a segment allocate its block, for which another task would have to wait.
+        let first_index = rand::random_range(0..lists.len().max(1));
+        for index in (first_index..lists.len()).chain(0..first_index) {
+            visit(index, &values.take_entries(&lists[index]));
         }
     }
 }
@@ -98,11 +101,11 @@ fn merge_lists(hash_lists: &[ScalarBuffer<u64>]) -> (Vec<u64>, Vec<Vec<u32>>) {
     let longest_list = longest_list.unwrap_or_default();
     let step_length = longest_list.len().div_ceil(1 + key_count / KEYS_PER_STEP).max(1);
     let last_hashes = longest_list.iter().copied().step_by(step_length).skip(1).chain([u64::MAX]);
-    let (mut union, mut step_hashes) = (Vec::new(), Vec::new());
+    let (mut union, mut step_hashes) = (Vec::with_capacity(key_count), Vec::new());
     for last_hash in last_hashes {
         step_hashes.clear();
         let take_slice = |hashes: &mut &[u64]| {
-            let (slice, rest) = hashes.split_at(hashes.partition_point(|&hash| hash <= last_hash));
+            let (slice, rest) = hashes.split_at(count_lower_hashes(hashes, last_hash));
             step_hashes.extend_from_slice(slice);
             *hashes = rest;
             slice.len()
@@ -117,6 +120,15 @@ fn merge_lists(hash_lists: &[ScalarBuffer<u64>]) -> (Vec<u64>, Vec<Vec<u32>>) {
         union.extend(distinct);
     }
     (union, index_lists)
+}
+
+/// Returns the number of the ascending `hashes` up to `last_hash`, which are few. The cache misses of a
+/// binary search would wait for each other, and these load the lines that are copied next.
+fn count_lower_hashes(hashes: &[u64], last_hash: u64) -> usize {
+    const STRIDE: usize = 16;
+    let chunks = hashes.as_chunks::<STRIDE>().0.iter();
+    let start = STRIDE * chunks.take_while(|chunk| chunk[STRIDE - 1] <= last_hash).count();
+    start + hashes[start..].iter().take(STRIDE).filter(|&&hash| hash <= last_hash).count()
 }
 
 #[cfg(test)]

@@ -11,8 +11,8 @@ use arrow::buffer::ScalarBuffer;
 use futures::future::{join, try_join_all};
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
-use rumordb_storage::{CutRange, TableSnapshot};
-use rumordb_types::{ColumnId, Distribution, SqlResult};
+use rumordb_storage::{CutRange, SnapshotPart, TableSnapshot};
+use rumordb_types::{ColumnId, Distribution, SqlResult, TableSchema};
 use tokio::sync::OwnedMutexGuard;
 
 use super::assembly::{Assembly, fetch_by_scan};
@@ -54,6 +54,8 @@ pub(crate) struct CacheReader {
     lookups: Vec<CachedLookup>,
     /// Whether the task has inserted blocks since its last eviction.
     has_new_blocks: AtomicBool,
+    /// Whether the task runs on the background thread, on which its large builds then stay.
+    pub is_background: bool,
     /// The scans of all segment groups of the task, in their order.
     task_scans: OnceLock<Vec<Weak<SegmentScan>>>,
 }
@@ -187,6 +189,7 @@ impl CacheReader {
             environment,
             lookups,
             has_new_blocks,
+            is_background: false,
             task_scans: OnceLock::new(),
         })
     }
@@ -244,6 +247,20 @@ impl CacheReader {
         }
     }
 
+    /// Estimates how many keys of `parts` of `table` must be sent to their owners because they have no block.
+    pub fn estimate_uncached_keys(&self, table: &TableSchema, parts: &[SnapshotPart]) -> usize {
+        let estimate_keys = |lookup: &CachedLookup| {
+            let (contents, id) =
+                (lookup.dimension.copy_contents(), table.columns[lookup.key_column].id);
+            let columns = parts.iter().filter_map(|part| KeyColumn::find_column(&part.segment, id));
+            let uncached = columns
+                .filter(|column| !contents.has_block(column.get_block_id(), &lookup.columns));
+            uncached.map(|column| column.estimate_key_count()).sum::<usize>()
+        };
+        let lookups = self.lookups.iter().filter(|one| one.lookup.method == LookupMethod::SendKeys);
+        lookups.map(estimate_keys).sum()
+    }
+
     /// Returns whether [`Self::resolve_segments`] would first have to build large blocks.
     pub fn needs_large_build(&self, segment_group: &[Arc<SegmentScan>]) -> SqlResult<bool> {
         Ok(self.plan_lookups(segment_group)?.iter().any(LookupPlan::is_large))
@@ -295,6 +312,9 @@ impl CacheReader {
                 .inspect(|_| reader.cache.build_progress.notify_waiters())
                 .inspect_err(|_| *failure_time = Some(Instant::now()))
         };
+        if self.is_background {
+            return tokio::spawn(build).await.map_err(build_unavailable_error)?;
+        }
         let (executor, query) = (Arc::clone(&self.caller.executor), self.caller.query);
         let node = executor.get_network().get_node_id();
         let environment = Arc::clone(&self.environment);
