@@ -238,11 +238,14 @@ pub async fn remove_erased_values(
     let has_void_commits = (ranges.into_iter())
         .any(|(origin, _, sequence)| view.get_seals().is_void(CommitId { origin, sequence }));
     let has_deferrals = !list_blocked_commits(&maintenance.replication).await?.is_empty();
-    let storage = maintenance.replication.get_storage().clone();
+    let (storage, is_disk_hung) =
+        (maintenance.replication.get_storage().clone(), view.is_disk_hung);
     let state = tokio::task::spawn_blocking(move || {
         Ok(match storage.expedite_erasures(&commits)? {
             false if !storage.holds_erased_commits(&commits) => RemovalState::AwaitingLog,
-            false => RemovalState::Rewriting { step_count: storage.count_erasure_steps() },
+            false => {
+                RemovalState::Rewriting { step_count: storage.count_erasure_steps(is_disk_hung) }
+            }
             true if is_stable && has_log_files && has_deferrals => RemovalState::AwaitingHeal,
             true if !is_stable || has_log_files => RemovalState::AwaitingLog,
             true => RemovalState::Finished { has_void_commits },

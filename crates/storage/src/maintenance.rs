@@ -88,10 +88,12 @@ impl Storage {
         {
             return Ok(false);
         }
+        self.erasure_progress.set_step_start_time(Some(now));
         self.discard_dropped_tables(&mut maintenance, now);
         self.drop_obsolete_versions(now);
         self.close_salvaged_replicas();
         let result = self.run_next_task(&mut maintenance, now);
+        self.erasure_progress.set_step_start_time(None);
         maintenance.failure =
             result.clone().err().map(|error| (self.clock.get_unix_microseconds(), error));
         result
@@ -195,7 +197,7 @@ impl Storage {
         maintenance.segment_checks.are_outdated |= has_applied_expiries || !due_commits.is_empty();
         match self.run_resolution(maintenance, now) {
             // The next expiry may already be due, and cause another resolution.
-            Ok(true) if has_applied_expiries && self.is_space_ample_for_erasures() => {
+            Ok(true) if has_applied_expiries => {
                 self.run_next_rewrite(maintenance, now).map(|_| true)
             }
             Ok(true) => Ok(true),
@@ -207,20 +209,15 @@ impl Storage {
     }
 
     /// Performs one step of an erasure or an expiry, or a batch of merges, and returns false if none
-    /// was due. With ample disk space, erasures are first, because `VACUUM` waits for them and expiries
-    /// never end. Otherwise expiries are first, because an erasure copies the expired rows of a segment.
+    /// was due. Erasures are first, because `VACUUM` waits for them and expiries never end.
     fn run_next_rewrite(&self, maintenance: &mut Maintenance, now: u64) -> SqlResult<bool> {
-        let is_space_ample = self.is_space_ample_for_erasures();
-        if !is_space_ample && self.reclaim_segment(&mut maintenance.segment_checks, false)? {
-            return Ok(true);
-        }
         let erasure_result = match self.has_merge_backlog() {
             true => Ok(false),
             false => self.continue_erasures(&mut maintenance.rewrites),
         };
         // An erasure that has failed may need the disk space of expired rows.
         if matches!(erasure_result, Ok(true))
-            || (is_space_ample && self.reclaim_segment(&mut maintenance.segment_checks, true)?)
+            || self.reclaim_segment(&mut maintenance.segment_checks, erasure_result.is_ok())?
             || erasure_result?
         {
             return Ok(true);

@@ -123,7 +123,7 @@ impl Storage {
             release_times: Mutex::default(),
             row_cache: Mutex::default(),
             lacks_checkpoint_space: Default::default(),
-            is_erasure_awaited: Default::default(),
+            erasure_progress: Default::default(),
             is_discard_awaited: Default::default(),
         };
         let (mut damaged_logs, mut follows_invalid_bytes) = (BTreeSet::new(), false);

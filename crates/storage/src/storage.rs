@@ -20,6 +20,7 @@ use crate::damage::Verification;
 use crate::delta_selection::select_new_deltas;
 use crate::digest::{self, ReplicaSummary};
 use crate::disk_space::fit_deltas_to_space;
+use crate::erasure::ErasureProgress;
 use crate::expiry::ReleaseTimes;
 use crate::files::{FileRange, FileStore};
 use crate::ingest::Ingestion;
@@ -90,8 +91,7 @@ pub struct Storage {
     pub(crate) row_cache: Mutex<crate::row_cache::RowCache>,
     /// Whether the last checkpoint has failed because the disk was full.
     pub(crate) lacks_checkpoint_space: AtomicBool,
-    /// Whether `VACUUM` has polled this node since the last interrupted search for expired rows.
-    pub(crate) is_erasure_awaited: AtomicBool,
+    pub(crate) erasure_progress: ErasureProgress,
     /// Whether a `VACUUM` waits for the discard of purged generations.
     pub(crate) is_discard_awaited: AtomicBool,
 }
@@ -112,8 +112,6 @@ pub(crate) struct Writer {
     pub manifest_file_number: u64,
     /// The manifests and logs below this file number may hold the operations of a finished erasure.
     pub erasure_file_number: u64,
-    /// The number of replays and rewrites that this process has performed for erasures.
-    pub erasure_step_count: u64,
     /// In microseconds since the Unix epoch.
     pub checkpoint_time: u64,
     /// When a checkpoint for a nearly full disk has last failed, in the same unit.

@@ -13,8 +13,8 @@ a rewrite. Segments are checked again only after a pause of nine times the durat
 **Cost.** Expired rows of such a table stay on disk for up to a minute longer. The check of one segment cannot be interrupted, and its duration still grows with the
 number of operations times the number of expiries.
 
-**Still open without ample disk space.** Commit 48f3a7f5 applied the fix on every disk. `VACUUM` then [filled a small one](vacuum-copies-expired-rows.md), or
-[failed during the pause](vacuum-during-a-pause-of-reclamation.md). So the earlier order applies there, and by the code the symptom too. That has no test.
+**Without ample disk space.** Commit 48f3a7f5 applied the fix on every disk. `VACUUM` then [filled a small one](vacuum-copies-expired-rows.md), or
+[failed during the pause](vacuum-during-a-pause-of-reclamation.md). The earlier order returned there, until [a later fix](vacuum-on-a-saturated-core.md) replaced it.
 
 **Test.** `test_vacuum_returns_during_expiries_beside_refreshed_keys` in `storage/test_vacuum.py`.
 

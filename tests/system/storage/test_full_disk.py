@@ -2,10 +2,11 @@
 
 import math
 import os
+import random
 import shutil
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -400,9 +401,22 @@ def test_vacuum_needs_no_space_for_rows_that_have_just_expired(small_cluster):
     assert notices == []
 
 
-@pytest.mark.load_sensitive
-@pytest.mark.parametrize("upsert_count", [200, pytest.param(0, id="control")])
-def test_vacuum_frees_expired_rows_beside_refreshed_keys(small_cluster, upsert_count):
+@contextmanager
+def share_one_core(cluster):
+    """Pin all threads of the only node to a core on which a busy loop runs."""
+    cores = {random.choice(sorted(os.sched_getaffinity(0)))}
+    for thread_id in os.listdir(f"/proc/{cluster.get_process_ids()[0]}/task"):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), cores)
+    with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as busy_loop:
+        try:
+            os.sched_setaffinity(busy_loop.pid, cores)
+            yield
+        finally:
+            busy_loop.kill()
+
+
+def check_vacuum_beside_refreshed_keys(small_cluster, upsert_count, vacuum_context):
     """`events` is one segment of 64 MiB. Maintenance checks it after the expiry of id -1."""
     connection, notices = connect_with_notices(small_cluster, 0, has_token=True)
     create_events(connection, "events")
@@ -428,5 +442,17 @@ def test_vacuum_frees_expired_rows_beside_refreshed_keys(small_cluster, upsert_c
     wait_for_expiry(connection, "events")
     time.sleep(3)
     limit_free_space(small_cluster, 48)
-    connection.execute("VACUUM")
+    with vacuum_context:
+        connection.execute("VACUUM")
     assert notices == []
+
+
+@pytest.mark.load_sensitive
+@pytest.mark.parametrize("upsert_count", [200, pytest.param(0, id="control")])
+def test_vacuum_frees_expired_rows_beside_refreshed_keys(small_cluster, upsert_count):
+    check_vacuum_beside_refreshed_keys(small_cluster, upsert_count, nullcontext())
+
+
+@pytest.mark.load_sensitive
+def test_vacuum_finishes_beside_refreshed_keys_on_a_shared_core(small_cluster):
+    check_vacuum_beside_refreshed_keys(small_cluster, 200, share_one_core(small_cluster))

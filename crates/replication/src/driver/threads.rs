@@ -104,8 +104,8 @@ fn run_worker(
     }
 }
 
-/// Maintenance has the lowest priority unless merges have a backlog. A thread cannot raise its
-/// priority again, so a second one with `is_urgent` takes over then.
+/// Maintenance has the lowest priority unless merges have a backlog or a `VACUUM` waits. A thread
+/// cannot raise its priority again, so a second one with `is_urgent` takes over then.
 fn run_maintenance(
     workers: &Workers,
     inputs: &InputSender,
@@ -117,7 +117,7 @@ fn run_maintenance(
         ThreadPriority::Background.apply_to_current_thread();
     }
     while !is_stopping.load(Ordering::Relaxed) {
-        if workers.has_merge_backlog() != is_urgent
+        if workers.is_maintenance_urgent() != is_urgent
             || !workers.run_maintenance(|event| _ = inputs.send(Input::Event(event)))
         {
             thread::park_timeout(MAINTENANCE_INTERVAL);

@@ -348,9 +348,9 @@ impl Workers {
         self.live_log.discard_void_batches(seals) | self.bulk_log.discard_void_batches(seals)
     }
 
-    /// Returns whether merges have fallen behind the writes.
-    pub fn has_merge_backlog(&self) -> bool {
-        self.storage.has_merge_backlog()
+    /// Returns whether a `VACUUM` waits for maintenance, or merges have fallen behind the writes.
+    pub fn is_maintenance_urgent(&self) -> bool {
+        self.storage.is_erasure_awaited() || self.storage.has_merge_backlog()
     }
 
     fn build_deltas(&self, request: DeltaRequest, weight_limit: u64) -> DeltaResults {

@@ -13,6 +13,7 @@
 
 mod internal_rows;
 mod markers;
+mod progress;
 mod removal;
 mod rule;
 
@@ -36,6 +37,7 @@ use crate::stored_segment::{SegmentKind, StoredSegment};
 
 pub(crate) use self::internal_rows::{InternalRows, SWEEPABLE_TABLE_IDS};
 pub(crate) use self::markers::{MARKER_TABLE_ID, REPLICATED_MARKER_TABLE_ID};
+pub(crate) use self::progress::ErasureProgress;
 pub(crate) use self::removal::Rewrite;
 pub(crate) use self::rule::{Deletions, ErasureScope};
 

@@ -9,7 +9,6 @@
 //! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
@@ -37,7 +36,13 @@ impl Storage {
     /// Lets maintenance remove the operations of some erasures without the usual delay, and returns
     /// whether they have left all files. Each entry of `commits` is an erasure that all cuts in use hold.
     pub fn expedite_erasures(&self, commits: &VersionVector) -> SqlResult<bool> {
-        self.is_erasure_awaited.store(true, Ordering::Relaxed);
+        let result = self.release_awaited_erasures(commits);
+        let is_awaited = result == Ok(false);
+        self.erasure_progress.set_poll_time(is_awaited.then(|| self.clock.get_unix_microseconds()));
+        result
+    }
+
+    fn release_awaited_erasures(&self, commits: &VersionVector) -> SqlResult<bool> {
         let state = self.state.load();
         if let Some(error) = self.maintenance.try_lock().and_then(|idle| idle.get_failure()) {
             return Err(error);
@@ -68,11 +73,6 @@ impl Storage {
             let required = replica.erasures.join_dependencies(commits);
             replica.vector.covers(&state.seals.select_valid_commits(&required))
         })
-    }
-
-    /// Returns a number that grows while erasures make progress.
-    pub fn count_erasure_steps(&self) -> u64 {
-        self.writer.lock().erasure_step_count
     }
 
     /// Takes the first step for the erasures in `released`.
@@ -152,19 +152,26 @@ impl Storage {
     }
 
     fn run_rewrite_batch(&self, rewrites: &mut Vec<Rewrite>) -> SqlResult<()> {
-        let mut batch_size = BatchSize::default();
+        let (mut batch_size, is_space_ample) =
+            (BatchSize::default(), self.is_space_ample_for_erasures());
         while !batch_size.is_full()
-            && let Some(Rewrite { partition, table, segment_id, rows }) = rewrites.pop()
+            && let Some(Rewrite { partition, table, segment_id, mut rows }) = rewrites.pop()
         {
             let state = self.state.load_full();
             let stored = state.replicas.get(&partition).and_then(|found| found.tables.get(&table));
-            let mut segments = stored.into_iter().flat_map(|stored| &stored.segments);
             // If a merge has replaced the segment, the next plan finds its rows again.
-            if let Some(segment) = segments.find(|segment| segment.id == segment_id).cloned() {
+            if let Some(stored) = stored
+                && let Some(index) = stored.segments.iter().position(|found| found.id == segment_id)
+            {
+                // The disk may have no room for a copy of the expired rows.
+                if !is_space_ample && stored.is_reclaimable() {
+                    rows |= stored.find_reclaimable_rows(index, || Ok(()))?;
+                }
+                let segment = stored.segments[index].clone();
                 drop(state);
                 batch_size.add_rewrite(segment.get_byte_count());
                 self.rewrite_segment(partition, table, segment, &rows)?;
-                self.writer.lock().erasure_step_count += 1;
+                self.erasure_progress.add_step();
             }
         }
         Ok(())
@@ -205,8 +212,8 @@ impl Storage {
                 Arc::make_mut(&mut flags.pending).insert(address.row_index);
             }
         });
-        writer.erasure_step_count += 1;
         drop(writer);
+        self.erasure_progress.add_step();
         self.resolve_pending_rows().map(drop)
     }
 

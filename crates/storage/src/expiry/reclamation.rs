@@ -5,11 +5,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use rumordb_types::{CommitId, PartitionId, SqlResult, TableId, VersionVector};
+use rumordb_types::{CommitId, PartitionId, SqlError, SqlResult, SqlState, TableId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::merge::Omission;
@@ -19,8 +18,6 @@ use crate::stored_segment::{SegmentKind, StoredSegment};
 
 /// A segment is rewritten once one row in this many is erased.
 const ERASED_SHARE_DIVISOR: u64 = 4;
-/// The time after which the search for such a segment yields to an awaited erasure.
-const SEARCH_SLICE_MICROSECONDS: u64 = 100_000;
 /// The ratio of the pause before segments are checked again to the duration of their checks.
 const CHECK_PAUSE_FACTOR: u64 = 9;
 const MAX_CHECK_PAUSE_MICROSECONDS: u64 = 60_000_000;
@@ -78,6 +75,27 @@ impl Reclamation {
     pub fn join(&mut self, other: &Self) {
         self.expiry_commits.join(&other.expiry_commits);
         self.erased_commits.join(&other.erased_commits);
+    }
+}
+
+impl Table {
+    /// Returns whether the table has expiries, and its flags allow the removal of their rows.
+    pub fn is_reclaimable(&self) -> bool {
+        !self.expiries.is_empty() && self.discarded.is_none() && !self.has_pending_rows()
+    }
+
+    /// Returns the rows that a rewrite of the segment with `index` can omit because of expiries. It
+    /// fails with the first error of `check_cancellation`.
+    pub fn find_reclaimable_rows(
+        &self,
+        index: usize,
+        check_cancellation: impl Fn() -> SqlResult<()>,
+    ) -> SqlResult<RoaringBitmap> {
+        check_cancellation()?;
+        match self.segments[index].has_operations() {
+            true => self.search_erased_rows(index, check_cancellation),
+            false => self.expiries.find_hidden_rows(&self.segments[index]),
+        }
     }
 }
 
@@ -194,42 +212,33 @@ impl Storage {
     }
 
     /// Rewrites one segment without its erased operations, and returns false if none has enough.
-    /// With `can_pause`, so does a long search while `VACUUM` waits. It continues in the next call.
+    /// With `can_pause`, so does a search while `VACUUM` waits. It continues in a later call.
     pub(crate) fn reclaim_segment(
         &self,
         checks: &mut SegmentChecks,
         can_pause: bool,
     ) -> SqlResult<bool> {
-        let start_time = self.clock.get_unix_microseconds();
-        checks.reset_if_due(start_time, can_pause);
-        let state = self.state.load_full();
-        let tables = state.list_tables();
-        let tables = tables.filter(|(_, table)| {
-            !table.expiries.is_empty() && table.discarded.is_none() && !table.has_pending_rows()
-        });
-        let mut stored_ids = HashSet::new();
-        for (replica, table) in tables {
+        checks.reset_if_due(self.clock.get_unix_microseconds(), can_pause);
+        let check_cancellation = || match can_pause && self.is_erasure_awaited() {
+            true => Err(SqlError::new(SqlState::QUERY_CANCELED, "an erasure is awaited")),
+            false => Ok(()),
+        };
+        let (state, mut stored_ids) = (self.state.load_full(), HashSet::new());
+        for (replica, table) in state.list_tables().filter(|(_, table)| table.is_reclaimable()) {
             for (index, segment) in table.segments.iter().enumerate() {
                 stored_ids.insert(segment.id);
                 if checks.segment_ids.contains(&segment.id) {
                     continue;
                 }
                 let check_time = self.clock.get_unix_microseconds();
-                let rows = if segment.has_operations() {
-                    table.find_erased_rows(index)?
-                } else {
-                    table.expiries.find_hidden_rows(segment)?
+                let rows = match table.find_reclaimable_rows(index, check_cancellation) {
+                    Err(error) if error.state == SqlState::QUERY_CANCELED => return Ok(false),
+                    result => result?,
                 };
                 if rows.len() * ERASED_SHARE_DIVISOR < segment.get_row_count().into() {
                     let now = self.clock.get_unix_microseconds();
                     checks.segment_ids.insert(segment.id);
                     checks.duration_microseconds += now.saturating_sub(check_time);
-                    if can_pause
-                        && now.abs_diff(start_time) >= SEARCH_SLICE_MICROSECONDS
-                        && self.is_erasure_awaited.swap(false, Ordering::Relaxed)
-                    {
-                        return Ok(false);
-                    }
                     continue;
                 }
                 self.rewrite_segment(

@@ -158,6 +158,15 @@ impl Table {
 
     /// Returns the erased operations of the segment with `segment_index`.
     pub fn find_erased_rows(&self, segment_index: usize) -> SqlResult<RoaringBitmap> {
+        self.search_erased_rows(segment_index, || Ok(()))
+    }
+
+    /// Does the same, and calls `check_cancellation` before it reads each batch of histories.
+    pub(super) fn search_erased_rows(
+        &self,
+        segment_index: usize,
+        check_cancellation: impl Fn() -> SqlResult<()>,
+    ) -> SqlResult<RoaringBitmap> {
         let segment = &self.segments[segment_index];
         let mut rows = self.expiries.find_individually_erased_rows(segment)?;
         // A pending operation may belong to any key, whose other operations are not yet flagged.
@@ -168,6 +177,7 @@ impl Table {
             let row_indices = unclassified.iter().take(MAX_KEY_BATCH_SIZE).collect_vec();
             unclassified.remove_smallest(row_indices.len() as u64);
             sizer.process_keys(&self.schema, segment.read_keys(&row_indices)?, |batch| {
+                check_cancellation()?;
                 visit_histories(self, batch, |StoredOperation { address, expiry_state, .. }, _| {
                     if address.segment_index == segment_index {
                         unclassified.remove(address.row_index);

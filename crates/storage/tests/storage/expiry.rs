@@ -283,6 +283,26 @@ fn expiry_frees_no_space_before_its_purge() {
 }
 
 #[test]
+fn search_for_expired_rows_is_suspended_only_while_an_erasure_is_awaited() {
+    let pair = Pair::start();
+    let (node, storage) = (&pair.left, &pair.left.storage);
+    let rows = (0..20_000).map(|id| build_row(id, 0, &format!("{:x}", hash::hash_integer(id))));
+    commit_at(node, 1, 1, vec![build_inserts(&pair.schema, &rows.collect_vec())]);
+    node.finish_maintenance();
+    pair.expire_rows(2, 35);
+    storage.release_expiries(&[storage.list_unreleased_expiries(&node.get_vector())], 1);
+    let missing_erasure = VersionVector::from_iter([(OriginId(9), 1)]);
+    for _ in 0..4 {
+        node.advance_clock(100 * SECOND);
+        assert!(!storage.expedite_erasures(&missing_erasure).unwrap());
+        node.run_due_maintenance();
+    }
+    assert!(storage.is_erasure_awaited() && measure_directory(node) > 100_000);
+    node.finish_maintenance();
+    assert!(!storage.is_erasure_awaited() && measure_directory(node) < 8192);
+}
+
+#[test]
 fn concurrent_writes_meet_the_hidden_row_before_and_after_a_confirmed_purge() {
     use ConflictKind::{MissingRow, SkippedInsert};
     let pair = Pair::start();
