@@ -13,6 +13,17 @@ The manual promises two things that no single id provides: a renamed table stays
 | Let each rename and `CREATE TABLE` rewrite the publications | DDL would read and write a second table, and two sides of a network partition would conflict on its row. Nodes of the previous release would not do it. |
 | Derive redirects from the catalog's renames | Chosen. It is a function of the catalog, needs no migration, and repairs the stored publications too. |
 
+The redirects first formed chains of names, and three patches of the rule for a table that takes a middle name [each left a bug](../bugs/stores/reuse-of-an-intermediate-name.md). No rule on single statements can be right:
+"rename `a` to `b`, rename `b` to `c`, create `b`" is both the reuse of a temporary name and the rotation of a renamed table.
+
+| option | verdict |
+| --- | --- |
+| Follow only the id once the published name is vacated | It is what 465115b8 did, and sends the sales of each rotation of a renamed table to the archive. |
+| Update the entry when a rename commits | It gives the same results as the next option for new DDL, has the costs above, and does not help stored publications. |
+| Follow the id, and move to a successor if one commit passes the name on | Chosen. Only the names before and after a commit count, so its temporary names mean nothing. |
+
+One table must have all column names of the other, so that a migration which reuses a name for other data publishes nothing. The symmetry covers a reverted swap without a special case.
+
 A restore has no history, so a backup carries the redirects and the column ids, and an annotation restores them. Earlier releases ignore that annotation.
 
 ## Filters

@@ -1,13 +1,10 @@
 //! The names and column ids by which publications and offline stores still know a table.
 //!
-//! A rename leaves a *redirect* from the former name to the new one, until another table takes the former
-//! name. The redirects *to* that name pass to the other table only if it has the columns of its predecessor, as
-//! in a rotation. A restore gives a table new ids and no history, so an annotation records its [`FormerIdentity`].
+//! A name that a rename has vacated stands for the renamed table (`former_names`). A restore gives a table new
+//! ids and no history, so an annotation records its [`FormerIdentity`].
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use itertools::Itertools;
 use rumordb_types::encoding::hash_to_integer;
 use rumordb_types::{ColumnId, Metadata, MetadataField, MetadataTag, TableId};
 use serde::{Deserialize, Serialize};
@@ -22,7 +19,7 @@ pub(super) type NamedColumns = Arc<[(String, ColumnId)]>;
 /// What a table was known by in the cluster of its backup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FormerIdentity {
-    /// The full names that redirect to the table.
+    /// The former names that stand for the table.
     names: Vec<String>,
     /// Each column id, with its index in the restored definition if that is certain.
     columns: Vec<(ColumnId, Option<usize>)>,
@@ -42,19 +39,6 @@ impl Entry {
 }
 
 impl Catalog {
-    /// Returns the table with the full name `name`. If that name was vacated by a rename, the new name is
-    /// looked up in the same way.
-    pub fn follow_table_name(&self, name: &str) -> Option<&Arc<CatalogTable>> {
-        self.find_table(self.follow_redirects(name))
-    }
-
-    fn follow_redirects<'a>(&'a self, mut name: &'a str) -> &'a str {
-        while let Some(target) = self.name_redirects.get(name) {
-            name = target;
-        }
-        name
-    }
-
     /// Returns the id in `table` of the column that had `id` in it, in a table from which it was copied, or
     /// in the cluster of its backup. The column may be dropped.
     pub fn trace_column(&self, table: &CatalogTable, id: ColumnId) -> Option<ColumnId> {
@@ -85,9 +69,8 @@ impl Catalog {
         let restored =
             restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
         let privilege_id = restored.map_or(privilege_id, |(restored_id, _)| *restored_id);
-        let original_id = self.privilege_heirs.get(&privilege_id).unwrap_or(&privilege_id);
         let replaced = self.replaced_tables.get(&(privilege_id, table_name.to_owned())).cloned();
-        let table = replaced.or_else(|| self.resolve_created_table(*original_id).map(Arc::new))?;
+        let table = replaced.or_else(|| self.resolve_last_copy(privilege_id).map(Arc::new))?;
         let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;
         Some(table.schema.columns[index].name.clone())
     }
@@ -114,14 +97,7 @@ impl Catalog {
         })
     }
 
-    /// Returns the names that redirect to each table, by its privilege id.
-    pub(super) fn group_former_names(&self) -> HashMap<TableId, Vec<String>> {
-        let find_target =
-            |name: &String| Some((self.follow_table_name(name)?.privilege_id, name.clone()));
-        self.name_redirects.keys().filter_map(find_target).into_group_map()
-    }
-
-    /// Returns the identity that a backup stores of `table`, to which `names` redirect.
+    /// Returns the identity that a backup stores of `table`, for which `names` stand.
     pub(super) fn build_former_identity(
         &self,
         table: &CatalogTable,
@@ -174,7 +150,7 @@ impl Catalog {
         })
     }
 
-    /// Updates the redirects and the identities for `entry` of `table`. Call it before the entry is applied.
+    /// Updates the former names and the identities for `entry` of `table`. Call it before the entry is applied.
     pub(super) fn track_identity(&mut self, table: TableId, entry: &Entry) {
         match entry {
             Entry::AlterTable { alteration: Alteration::Rename(name), .. } => {
@@ -196,11 +172,9 @@ impl Catalog {
                         let columns = renamed.schema.columns.iter();
                         let columns = columns.map(|column| (column.name.clone(), column.id));
                         self.takeover_columns.insert(lineage_id, columns.collect());
-                        self.record_takeover(&name, lineage_id, |column| {
-                            renamed.schema.find_column_by_name(column).is_some()
-                        });
                     }
-                    self.redirect_names(has_name.then_some(former), name);
+                    self.former_names.extend(has_name.then_some((former, lineage_id)));
+                    self.take_former_name(&name, lineage_id);
                 }
             }
             Entry::Annotation { metadata, .. } => {
@@ -214,7 +188,9 @@ impl Catalog {
                         let columns = identity.takeover_columns.iter().filter_map(find_id);
                         self.takeover_columns.insert(table, columns.collect());
                     }
-                    self.redirect_names(identity.names.iter().cloned(), name);
+                    let lineage_id = self.find_lineage_id(table);
+                    let names = identity.names.iter().filter(|former| **former != name);
+                    self.former_names.extend(names.map(|former| (former.clone(), lineage_id)));
                     self.former_identities.insert(table, identity.into());
                 }
             }
@@ -224,76 +200,33 @@ impl Catalog {
                     && !self.creations.contains_key(&table)
                 {
                     let privilege_id = entry.get_inherited_privilege_id().unwrap_or(table);
-                    self.record_takeover(&definition.name, privilege_id, |name| {
-                        definition.columns.iter().any(|column| column.name == name)
-                    });
-                    self.name_redirects.remove(&definition.name);
+                    self.take_former_name(&definition.name, privilege_id);
                 }
             }
         }
     }
 
-    /// Records that the table with `lineage_id` takes `name`. The redirects to that name then skip it, unless that
-    /// table is a copy of theirs, has all its columns, or gets the name back.
-    /// `has_column` tells whether it has a column name.
-    fn record_takeover(
-        &mut self,
-        name: &str,
-        lineage_id: TableId,
-        has_column: impl Fn(&str) -> bool,
-    ) {
-        if self.name_redirects.is_empty() {
-            return;
-        }
-        let Some(claim) = self.names.find_last_claim(self.follow_redirects(name)) else { return };
-        let former_id = self.find_lineage_id(claim.object);
-        if former_id == lineage_id {
-            return;
-        }
-        if let Some(former) = self.resolve_created_table(claim.object) {
-            let has_all_columns =
-                former.schema.columns.iter().enumerate().all(|(index, column)| {
-                    column.is_hidden || former.is_column_dropped(index) || has_column(&column.name)
-                });
-            if self.name_redirects.contains_key(name) {
-                self.replaced_tables.insert((former_id, name.to_owned()), Arc::new(former));
-            }
-            if has_all_columns || self.replaced_tables.contains_key(&(lineage_id, name.to_owned()))
-            {
-                return;
-            }
-        }
-        let target = self.name_redirects.get(name).cloned();
-        for (source, _) in self.name_redirects.clone().iter().filter(|(_, next)| *next == name) {
-            match &target {
-                Some(target) => self.name_redirects.insert(source.clone(), target.clone()),
-                None => self.name_redirects.remove(source),
-            };
-        }
-    }
-
     /// Returns the privilege id that the creation `id` has claimed, which all copies of a table share.
-    fn find_lineage_id(&self, id: TableId) -> TableId {
+    pub(super) fn find_lineage_id(&self, id: TableId) -> TableId {
         let creation = self.creations.get(&id);
         creation.and_then(|creation| creation.entry.get_inherited_privilege_id()).unwrap_or(id)
     }
 
     /// Returns the relation that the creation `id` defines, also if it is dropped.
-    fn resolve_created_table(&self, id: TableId) -> Option<CatalogTable> {
+    pub(super) fn resolve_created_table(&self, id: TableId) -> Option<CatalogTable> {
         self.resolve_table(id, self.creations.get(&id)?)
     }
 
+    /// Returns the last copy of the table with `lineage_id`, also if it is dropped.
+    pub(super) fn resolve_last_copy(&self, lineage_id: TableId) -> Option<CatalogTable> {
+        self.resolve_created_table(*self.privilege_heirs.get(&lineage_id).unwrap_or(&lineage_id))
+    }
+
     /// Returns the full name that `table` has last claimed, unless it is a view.
-    fn find_table_name(&self, table: TableId) -> Option<String> {
+    pub(super) fn find_table_name(&self, table: TableId) -> Option<String> {
         let (definition, _) = self.creations.get(&table)?.entry.get_definition()?;
         let new_name = self.alterations.get(&table).and_then(|all| all.find_new_name(None));
         (!definition.primary_key.is_empty())
             .then(|| new_name.unwrap_or_else(|| definition.name.clone()))
-    }
-
-    /// `target` keeps no redirect of its own, so the redirects form no cycle.
-    fn redirect_names(&mut self, names: impl IntoIterator<Item = String>, target: String) {
-        self.name_redirects.extend(names.into_iter().map(|name| (name, target.clone())));
-        self.name_redirects.remove(&target);
     }
 }

@@ -23,6 +23,7 @@ mod dump;
 mod entry;
 mod equal_columns;
 mod former_identity;
+mod former_names;
 mod generations;
 mod mutations;
 mod names;
@@ -110,8 +111,9 @@ pub struct Catalog {
     /// The keys of `creations` that are not in `drops`.
     existing_ids: OrdSet<TableId>,
     names: NameClaims<TableId>,
-    /// The new full name for each one that a rename has vacated, and that no table has taken since.
-    name_redirects: OrdMap<String, String>,
+    /// The privilege id of the table for each full name that a rename has vacated, and that no table has taken since.
+    former_names: OrdMap<String, TableId>,
+    commit_start: former_names::CommitStart,
     /// By privilege id, the columns that a table had when it took another table's name.
     takeover_columns: OrdMap<TableId, former_identity::NamedColumns>,
     /// By privilege id and former name, each renamed table as it was when another took that name.

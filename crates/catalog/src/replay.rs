@@ -81,6 +81,8 @@ impl Catalog {
                 self.legacy_heirs.insert(id);
             }
         }
+        self.track_commit_start(commit.id);
+        let previous_name = self.find_table_name(id);
         self.track_identity(id, entry);
         self.track_rename(id, entry, commit);
         self.track_undoable_change(id, entry, commit);
@@ -197,6 +199,9 @@ impl Catalog {
             if let Some(generation) = self.alterations.get(&id).and_then(|all| all.generation) {
                 self.end_generation(generation.id, &VersionVector::default());
             }
+        }
+        for name in previous_name.into_iter().chain(self.find_table_name(id)).dedup() {
+            self.update_successor(&name);
         }
         id
     }

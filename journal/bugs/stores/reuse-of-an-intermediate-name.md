@@ -12,21 +12,21 @@ After `items` was renamed to `staging` and then to `products`, a new table `stag
 
 The redirects of the new release formed a chain, which ended at whichever table took one of its names.
 
+## First fix, which was replaced
+
+A table that took an intermediate name continued the chain only if it was a copy of the former table, had all its columns, or got its name back. A second independent test showed that an unrelated
+table with all the columns still took over: stores read it, and their sales were rejected once it was dropped. The catalog's history is replayed, so an upgrade applied this to earlier DDL too.
+
 ## Fix
 
-A table that takes an intermediate name continues the chain only if it is a copy of the former table or has all its columns. Otherwise the chain skips that name, or ends if the table is dropped.
+There are no chains. A vacated name maps to the privilege id of the renamed table. The mapping moves to another table only if one commit passes the renamed table's name to it. [The design](../../design/bound-publications.md) has the options.
 
-Following only the table's id was rejected. The rotation of a renamed table consists of the same statements, and its sales would go to the archive. An unrelated table with all the columns still counts as a rotation.
-
-A second independent test showed that a reverted swap failed this rule, because the original lacks a column of its successor. A table that gets its name back now continues the chain.
+**Cost.** A rotation of a renamed table in separate commits leaves the publication on the archive, as in 465115b8, until `ALTER PUBLICATION`. The stores' writes to it are late for the rename, so its removal lists them as conflicts.
 
 ## Open
-
-That test also showed the effects of an unrelated table with all the columns: the sales are rejected once it is dropped, and stores read it meanwhile. The catalog's history is replayed, so an upgrade applies this to earlier DDL too.
-Returning to the former table at a `DROP` was rejected on paper, because a drop and a creation would then send sales to an archive. A fix needs the rename of a published table to update the publication's entry, which was not built.
 
 A table keeps the columns of only its last takeover, so a rename to a dropped table's name can send a pending value to a newer column of that name. No fix was tried.
 
 ## Tests
 
-`stores/test_reused_table_names.py`, and `stores/test_temporary_table_names.py` with the expected failures.
+`stores/test_reused_table_names.py`, and `stores/test_temporary_table_names.py`, whose expected failure is the open case.

@@ -70,13 +70,37 @@ def test_renamed_table_stays_published_after_a_copy_that_drops_a_column(start_cl
     wait_for_rows(till, "SELECT sale_id FROM local.sales", [(1,)])
 
 
-@pytest.mark.xfail(strict=False, reason="any role's table takes over a vacated published name")
-def test_ordinary_role_does_not_replace_a_renamed_table(start_cluster, start_store):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE items (item_id int PRIMARY KEY, price int)",
+        "CREATE TABLE items AS SELECT 1 AS item_id, 1 AS price",
+        "CREATE TABLE prices (item_id int PRIMARY KEY, price int); ALTER TABLE prices RENAME TO items",
+    ],
+    ids=["create", "create_as", "rename"],
+)
+def test_ordinary_role_does_not_replace_a_renamed_table(start_cluster, start_store, statement):
     cluster, store, _, till = start_shop(start_cluster, start_store, memory_mib=256)
     analyst = create_ordinary_role(cluster)
     cluster.run_statements(
         "GRANT CREATE ON SCHEMA public TO analyst", "ALTER TABLE items RENAME TO products"
     )
-    analyst.execute("CREATE TABLE items (item_id int PRIMARY KEY, price int)")
+    assert getattr(capture_error(analyst, statement), "sqlstate", None) == "42501"
     store.wait_for_copy_updates(4)
     assert fetch_rows(till, "SELECT count(*) FROM local.items") == [(3,)]
+    cluster.run_statements("ALTER PUBLICATION shop SET TABLE products")
+    analyst.execute(statement)
+    store.wait_for_copy_updates(4)
+    assert fetch_rows(till, "SELECT count(*) FROM local.items") == [(3,)]
+
+
+def test_ordinary_role_rotates_its_published_table(start_cluster, start_store):
+    cluster, _, _, till = start_shop(start_cluster, start_store, memory_mib=256)
+    analyst = create_ordinary_role(cluster)
+    cluster.run_statements(
+        "GRANT CREATE ON SCHEMA public TO analyst", "ALTER TABLE items OWNER TO analyst"
+    )
+    analyst.execute("ALTER TABLE items RENAME TO old_items")
+    analyst.execute("CREATE TABLE items (item_id int PRIMARY KEY, price int)")
+    analyst.execute("INSERT INTO items VALUES (4, 40)")
+    wait_for_rows(till, "SELECT * FROM local.items", [(4, 40)])

@@ -42,11 +42,6 @@ def check_swap_of_other_tables(start_cluster, start_store, temporary_name):
     assert fetch_rows(till, "SELECT * FROM local.items ORDER BY 1") == [(1, 10), (2, 20), (3, 30)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a table with all columns of the published one takes over through the temporary name",
-)
 def test_swap_of_other_tables_keeps_the_published_table(start_cluster, start_store):
     check_swap_of_other_tables(start_cluster, start_store, "swapped")
 
@@ -92,17 +87,7 @@ def list_scratch_statements(scratch_name):
     )
 
 
-SCRATCH_NAMES = [
-    pytest.param(
-        "staging",
-        marks=pytest.mark.xfail(
-            strict=True,
-            raises=AssertionError,
-            reason="the publication follows the scratch table, and does not return when that is dropped",
-        ),
-    ),
-    "unused",
-]
+SCRATCH_NAMES = ["staging", "unused"]
 
 
 @pytest.mark.parametrize("scratch_name", SCRATCH_NAMES)
@@ -145,3 +130,35 @@ def test_sale_arrives_after_a_reverted_swap(start_cluster, start_store, removal,
         f"{removal}; ALTER TABLE archive RENAME TO sale_lines",
     )
     assert (list_sale_ids(office, "sale_lines"), fetch_rows(office, REJECTIONS)) == ([1], [])
+
+
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_sale_arrives_after_a_scratch_table_in_one_transaction(
+    start_cluster, start_store, first_index
+):
+    statements = list_scratch_statements("staging")
+    office = forward_sale(
+        start_cluster, start_store, *statements[:first_index], ";".join(statements[first_index:])
+    )
+    assert (list_sale_ids(office, "sale_lines"), fetch_rows(office, REJECTIONS)) == ([1], [])
+
+
+def test_sale_follows_the_name_when_two_renamed_tables_exchange_theirs(start_cluster, start_store):
+    office = forward_sale(
+        start_cluster,
+        start_store,
+        "ALTER TABLE sales RENAME TO blue",
+        "CREATE TABLE successor (LIKE blue INCLUDING ALL)",
+        "GRANT INSERT ON successor TO store_17",
+        "ALTER TABLE successor RENAME TO green",
+        "ALTER TABLE blue RENAME TO swapped; ALTER TABLE green RENAME TO blue;"
+        "ALTER TABLE swapped RENAME TO green",
+    )
+    assert (list_sale_ids(office, "blue"), list_sale_ids(office, "green")) == ([1], [])
+
+
+def test_sale_stays_with_a_renamed_table_whose_name_a_later_commit_reuses(
+    start_cluster, start_store
+):
+    office = forward_sale(start_cluster, start_store, *list_scratch_statements("staging")[:3])
+    assert (list_sale_ids(office, "sale_lines"), list_sale_ids(office, "staging")) == ([1], [])

@@ -56,11 +56,11 @@ impl Session {
         let find_id = |name: &String| find_column_id(&table.schema, name);
         let alteration = match action {
             ActionPlan::Rename(name) => {
-                return self.rename_relation(table, &table.sql_name.schema, name);
+                return self.rename_relation(table, &table.sql_name.schema, name).await;
             }
             ActionPlan::SetSchema(schema) if *schema == table.sql_name.schema => return Ok(()),
             ActionPlan::SetSchema(schema) => {
-                return self.rename_relation(table, schema, &table.sql_name.name);
+                return self.rename_relation(table, schema, &table.sql_name.name).await;
             }
             ActionPlan::SetOwner(name) => {
                 Alteration::SetOwner(self.resolve_table_owner(table, name)?)
@@ -141,7 +141,12 @@ impl Session {
     }
 
     /// Calls `table` `schema.name`. Its indexes move to that schema too.
-    fn rename_relation(&mut self, table: &CatalogTable, schema: &str, name: &str) -> SqlResult<()> {
+    async fn rename_relation(
+        &mut self,
+        table: &CatalogTable,
+        schema: &str,
+        name: &str,
+    ) -> SqlResult<()> {
         let name = TableName { schema: Some(schema.to_owned()), name: name.to_owned() };
         let name = self.resolve_new_name(&name, Persistence::Permanent)?;
         let is_temporary = self.temporary_schema.as_ref() == Some(&name.schema);
@@ -150,6 +155,9 @@ impl Session {
             "a move into or out of a temporary schema",
         )])?;
         self.check_name_is_free(&name.to_string(), false)?;
+        if table.view.is_none() {
+            Box::pin(self.check_published_name(&name)).await?;
+        }
         for index in table.indexes.iter().filter(|_| name.schema != table.sql_name.schema) {
             let index_name = RelationName::from_full_name(&table.sql_name.schema, &index.name).name;
             self.check_full_name(&RelationName::new(schema, &index_name))?;

@@ -129,6 +129,7 @@ impl Session {
         nonce: Option<u64>,
         if_not_exists: bool,
     ) -> SqlResult<Arc<CatalogTable>> {
+        Box::pin(self.check_published_name(&name)).await?;
         for column in &definition.columns {
             // An invalid default must fail now, and not at every insert.
             self.evaluate_default(column).await?;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::Expr;
 use itertools::Itertools;
-use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission, RoleId, SchemaPrivilege};
+use rumordb_catalog::{
+    CatalogTable, DatabasePrivilege, Permission, RelationName, RoleId, SchemaPrivilege,
+};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::filter::{FilterBinder, FilterBinding, join_conditions, remove_search_path};
@@ -127,21 +129,7 @@ impl Session {
             return Ok(());
         }
         let catalog = self.snapshot.catalog.clone();
-        // Only a superuser can read the publications, or have changed one in the open transaction.
-        let publications = if self.require_superuser("").is_ok() && self.has_written_publications()
-        {
-            let publications = self.list_publications().await;
-            self.snapshot.catalog = catalog.clone();
-            publications?
-        } else {
-            let mut session = Self::start_internal(self.node.clone())?;
-            // Commits that a network partition hides must not refuse the statement.
-            if self.list_unreachable_commits().is_empty() {
-                session.join_token(&self.token);
-            }
-            session.list_publications().await?
-        };
-        for (name, text) in publications {
+        for (name, text) in self.list_publications_for_check().await? {
             let publication = Publication::resolve(&self.node, catalog.clone(), text, None).await?;
             let is_changed = |called: &&Arc<CatalogTable>| {
                 functions.iter().any(|entry| entry.name == called.name)
@@ -158,6 +146,48 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Fails if `name` stands for a renamed table in a publication, and the session's role does not own that
+    /// table. A table that takes `name` replaces it at the stores.
+    pub(in crate::session) async fn check_published_name(
+        &mut self,
+        name: &RelationName,
+    ) -> SqlResult<()> {
+        let table = self.snapshot.catalog.follow_table_name(&name.to_string()).cloned();
+        let Some(table) = table.filter(|table| table.sql_name != *name) else { return Ok(()) };
+        if self.require_ownership(&table).is_ok() || !self.has_store_tables() {
+            return Ok(());
+        }
+        for (publication, text) in self.list_publications_for_check().await? {
+            if PublicationEntry::decode_list(&text)?.iter().any(|entry| entry.name == *name) {
+                let message = format!(
+                    "must be owner of table {} to replace it under the name {name} in publication \"{publication}\"",
+                    table.name
+                );
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(
+                    "A superuser frees the name by listing the renamed table in ALTER PUBLICATION.",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns [`Self::list_publications`] for the check of a DDL statement of any role.
+    async fn list_publications_for_check(&mut self) -> SqlResult<Vec<(String, String)>> {
+        // Only a superuser can read the publications, or have changed one in the open transaction.
+        if self.require_superuser("").is_ok() && self.has_written_publications() {
+            let catalog = self.snapshot.catalog.clone();
+            let publications = self.list_publications().await;
+            self.snapshot.catalog = catalog;
+            return publications;
+        }
+        let mut session = Self::start_internal(self.node.clone())?;
+        // Commits that a network partition hides must not refuse the statement.
+        if self.list_unreachable_commits().is_empty() {
+            session.join_token(&self.token);
+        }
+        session.list_publications().await
     }
 
     fn has_written_publications(&self) -> bool {

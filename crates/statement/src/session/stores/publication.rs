@@ -1,7 +1,7 @@
 //! The tables that a store may read and write, and their filters.
 //!
-//! An entry publishes the table that has its name. Once a rename has vacated that name, it publishes the table
-//! that has the new one, and so on. So it follows each rename, swap, copy and restore.
+//! An entry publishes the table that has its name. Once a rename has vacated that name, it publishes the renamed
+//! table or its successor ([`Catalog::follow_table_name`]). So it follows each rename, swap, copy and restore.
 
 use std::sync::Arc;
 use std::time::Duration;
