@@ -17,10 +17,10 @@ The start compared `local_copy.applied` only with a last file that had no entry.
 The start also compares it with the last file that has entries. A restored outbox looks the same, so the store discards its local copy, as it does after any other restore of the outbox.
 The cluster rejects the lost entries with `XX001` unless it has them already.
 
-A missing last file remains unreported. That case cannot be told from an outbox that was restored across several boots, where the boots of the lost entries are unknown. No fix was built.
+A missing last file has [a fix of its own](missing-last-outbox-file.md).
 
 A range of lost entries gets one rejection, without a count (`stores/test_lost_outbox_entry_count.py`, an expected failure). No fix was tried.
 
 ## Tests
 
-`test_sale_at_the_lost_end_of_the_outbox_is_rejected`, whose case `missing` is an expected failure, and `test_forwarded_sale_at_the_lost_end_of_the_outbox_is_not_rejected`.
+`test_sale_at_the_lost_end_of_the_outbox_is_rejected` and `test_forwarded_sale_at_the_lost_end_of_the_outbox_is_not_rejected`.

@@ -16,8 +16,8 @@ Zeros at the end of the outbox count as an unacknowledged write.
 
 If `local_copy.applied` names an entry of a last file that has none, the entries up to it are rejected with `XX001`. The copy applies entries at each query, and every few seconds while the store is offline.
 
-Later entries remain unreported. Knowing of them would need a write to a second file before each acknowledgement.
+Knowing of later entries needs [a write to a second file](missing-last-outbox-file.md) before each acknowledgement.
 
 ## Tests
 
-`test_sale_in_a_zeroed_last_file_is_rejected`, whose case without an applied entry is an expected failure.
+`test_sale_in_a_zeroed_last_file_is_rejected`.

@@ -6,18 +6,8 @@ from support.connections import fetch_rows_or_sqlstate
 from support.shops import start_shop
 from support.stores import list_sale_ids, wait_for_rows
 
-UNAPPLIED = pytest.param(
-    False, marks=pytest.mark.xfail(strict=True, reason="no other file knows of the entry")
-)
-MISSING = pytest.param(
-    "missing",
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="no file of the outbox has the boot of the entry"
-    ),
-)
 
-
-@pytest.mark.parametrize("is_applied", [True, UNAPPLIED])
+@pytest.mark.parametrize("is_applied", [True, False])
 def test_sale_in_a_zeroed_last_file_is_rejected(start_cluster, start_store, is_applied):
     _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
     store.set_links()
@@ -38,7 +28,7 @@ def test_sale_in_a_zeroed_last_file_is_rejected(start_cluster, start_store, is_a
     wait_for_rows(till, "SELECT sale_id FROM local.sales", [(2,)])
 
 
-@pytest.mark.parametrize("damage", ["zeroed", "truncated", MISSING])
+@pytest.mark.parametrize("damage", ["zeroed", "truncated", "missing"])
 def test_sale_at_the_lost_end_of_the_outbox_is_rejected(start_cluster, start_store, damage):
     _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
     store.set_links()

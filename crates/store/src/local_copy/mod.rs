@@ -28,12 +28,13 @@ use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_types::{CommitId, Cut, Mutation, PartitionId, SqlError, SqlResult, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::files::AppliedEntryFile;
+pub(crate) use self::files::APPLIED_ENTRY_FILE;
 use self::files::{DEFINITIONS_FILE, STATE_FILE, read_states};
 pub(crate) use self::overwrites::PendingOverwrites;
 pub use self::snapshot::CopySnapshot;
 use crate::Outbox;
 use crate::message::{ChangeRequest, PublishedTable, hash_tables};
+use crate::outbox::PositionFile;
 use crate::transaction::{MAX_EARLIER_BOOT_COUNT, ReadPosition};
 
 /// The schema of the tables that hold the copy.
@@ -63,7 +64,7 @@ pub(crate) struct LocalCopy {
     staged: CopyState,
     /// The entries up to this sequence are in the tables of `current`.
     applied_sequence: u64,
-    applied_entry_file: AppliedEntryFile,
+    applied_entry_file: PositionFile,
     /// The cut that edits have seen. A gateway must be able to read it, so it is one that is not yet
     /// replicated only if that has changed a row.
     read_cut: Option<String>,
@@ -114,7 +115,7 @@ impl LocalCopy {
         let (current, staged, applied_sequence) = Default::default();
         let mut copy = Self {
             read_cut: None,
-            applied_entry_file: AppliedEntryFile::open(&*file_system),
+            applied_entry_file: PositionFile::open(&*file_system, APPLIED_ENTRY_FILE),
             replication,
             file_system,
             outbox,

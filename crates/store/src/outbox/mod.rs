@@ -5,6 +5,7 @@
 //! frames can be torn. Concurrent appends share one write and one fsync.
 
 mod frame;
+mod position_file;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,7 +22,8 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use tokio::sync::oneshot;
 
 use self::frame::{encode_header, parse_frames};
-use crate::local_copy::AppliedEntryFile;
+pub(crate) use self::position_file::PositionFile;
+use crate::local_copy::APPLIED_ENTRY_FILE;
 use crate::message::{Batch, BootId, UNKNOWN_CUT, append_checksum, encode_value, verify_checksum};
 
 const DIRECTORY: &str = "outbox";
@@ -31,6 +33,8 @@ const IDENTITY_FILE: &str = "outbox/identity";
 const CHECKED_IDENTITY_FILE: &str = "outbox/identity.checked";
 /// Holds a sequence, a cut of the cluster that has the entries up to it, and a checksum.
 const RELEASED_CUT_FILE: &str = "outbox/released_cut";
+/// Names the last acknowledged entry, so that a start detects a missing, zeroed or truncated last file.
+const LAST_ENTRY_FILE: &str = "outbox/last_entry";
 const FORMAT_VERSION: u32 = 1;
 /// A file ends with the write that reaches this size.
 const FILE_BYTES: u64 = 256 << 10;
@@ -59,6 +63,7 @@ pub struct Outbox {
     /// The earlier boots that had entries when this one started, each with its last sequence.
     earlier_boots: Vec<(BootId, u64)>,
     last_sequence: AtomicU64,
+    last_entry_file: PositionFile,
     released_sequence: AtomicU64,
     /// The last entry that the local copy could not decode.
     damaged_sequence: AtomicU64,
@@ -89,11 +94,24 @@ impl Outbox {
         // The local copy applies only acknowledged entries, so a last file without them has lost them.
         let last_files =
             files.last_key_value().into_iter().chain(empty_files.range(last_sequence + 1..));
-        let lost_entry = AppliedEntryFile::open_existing(&*file_system).read_entry().filter(
-            |&(boot_id, sequence)| {
-                sequence > last_sequence && last_files.into_iter().any(|(_, &id)| id == boot_id)
-            },
-        );
+        let applied_entry = PositionFile::open_existing(&*file_system, APPLIED_ENTRY_FILE)
+            .read_entry()
+            .filter(|&(boot_id, _)| last_files.into_iter().any(|(_, &id)| id == boot_id));
+        let last_entry_file = PositionFile::open(&*file_system, LAST_ENTRY_FILE);
+        let lost_entry = (applied_entry.into_iter().chain(last_entry_file.read_entry()))
+            .filter(|&(_, sequence)| sequence > last_sequence)
+            .max_by_key(|&(_, sequence)| sequence);
+        // An empty file replaces a missing one, so that later starts know the boot of its entries.
+        if let Some((boot_id, sequence)) = lost_entry
+            && files.values().next_back() != Some(&boot_id)
+            && empty_files.range(last_sequence + 1..=sequence).all(|(_, &id)| id != boot_id)
+        {
+            files.insert(last_sequence + 1, boot_id);
+            let path = build_path(last_sequence + 1, boot_id);
+            if let Err(error) = file_system.create_file(&path) {
+                tracing::warn!(%error, ?path, "cannot replace the missing last file of the outbox");
+            }
+        }
         last_sequence = lost_entry.map_or(last_sequence, |(_, sequence)| sequence);
         // A later file starts after the entries that such a file has lost. They are listed as damaged.
         for (&first_sequence, &boot_id) in empty_files.range(..=last_sequence) {
@@ -109,6 +127,7 @@ impl Outbox {
                 .collect(),
             released_sequence: released_sequence.into(),
             last_sequence: last_sequence.into(),
+            last_entry_file,
             damaged_sequence: 0.into(),
             has_lost_last_entries: lost_entry.is_some(),
             file_system,
@@ -145,7 +164,7 @@ impl Outbox {
         self.released_sequence.load(Ordering::Acquire)
     }
 
-    /// Returns whether the last file lacked applied entries at the start, as it does after damage or a restore.
+    /// Returns whether the last file lacked acknowledged entries at the start, as it does after damage or a restore.
     pub(crate) fn has_lost_last_entries(&self) -> bool {
         self.has_lost_last_entries
     }
@@ -368,6 +387,7 @@ impl Outbox {
             });
         }
         *active_file = Some((file, length + frames.len() as u64));
+        self.last_entry_file.write_entry((self.boot_id, sequence));
         self.last_sequence.store(sequence, Ordering::Release);
         Ok(())
     }
@@ -504,7 +524,7 @@ mod tests {
         outbox.release_entries(4).unwrap();
         let outbox = start_boot(&file_system, 1);
         assert_eq!(list_sequences(&outbox.read_batch(0, NO_OMISSION).unwrap()), [5]);
-        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 3);
+        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 4);
     }
 
     #[test]
@@ -569,6 +589,18 @@ mod tests {
         file_system.replace_file(Path::new(IDENTITY_FILE), b"forlat 1 of store 17").unwrap();
         let batch = start_boot(&file_system, 0).read_batch(0, NO_OMISSION).unwrap();
         assert_eq!((batch.boot_id, batch.entries), (first_id, vec![(3, Bytes::new())]));
+    }
+
+    #[test]
+    fn missing_last_file_yields_a_damaged_entry_at_each_later_start() {
+        let file_system = Arc::<MemoryFileSystem>::default();
+        let first_id = start_boot(&file_system, 2).boot_id;
+        let second_id = start_boot(&file_system, 3).boot_id;
+        file_system.remove_file(&build_path(3, second_id)).unwrap();
+        for _ in 0..2 {
+            let batch = start_boot(&file_system, 1).read_batch(0, (first_id, 2)).unwrap();
+            assert_eq!((batch.boot_id, batch.entries), (second_id, vec![(5, Bytes::new())]));
+        }
     }
 
     #[test]
