@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rumordb_replication::service::convert_join_error;
-use rumordb_replication::{CommitRequest, Replication};
+use rumordb_replication::{CommitRequest, NodeState, Replication};
 use rumordb_types::{CommitId, Cut, SqlError, SqlResult, SqlState, VersionVector};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -87,7 +87,9 @@ pub async fn erase_deleted_values(
     is_full: bool,
 ) -> SqlResult<Vec<String>> {
     let replication = &maintenance.replication;
-    let deadline = Instant::now() + compute_step_timeout(replication) + TOTAL_TIMEOUT_MARGIN;
+    let compute_deadline =
+        || Instant::now() + compute_step_timeout(replication) + TOTAL_TIMEOUT_MARGIN;
+    let mut deadline = compute_deadline();
     // An erasure copies the expired rows whose purge it precedes, and the disk may have no room for them.
     let mut jobs = list_expiry_purges(replication);
     jobs.extend(list_removed_node_sweeps(replication, Duration::ZERO));
@@ -121,6 +123,11 @@ pub async fn erase_deleted_values(
         let request = CommitRequest { token, mutations, ..Default::default() };
         let CommitId { origin, sequence } = replication.commit(request).await?.id;
         commits.advance_origin(origin, sequence);
+    }
+    // The deadline bounds the waits for failed nodes. If there are none, the steps so far were only slow.
+    let is_up = |(_, state): &(_, NodeState)| *state == NodeState::Up;
+    if has_all_deletions && replication.list_node_states().iter().all(is_up) {
+        deadline = compute_deadline();
     }
     let removal_warning = match commits.is_empty() {
         true => None,

@@ -17,6 +17,8 @@
    while a `VACUUM` waits, unless the erasure has failed. It now pauses between its passes on every disk.
 2. While a `VACUUM` waits, maintenance runs on the thread with normal priority.
 3. A step of maintenance counts as progress while it runs, unless the disk hangs or merges have a backlog. This covers a step that began at the low priority.
+4. The [shared deadline](vacuum-timeouts-add-up.md) starts again after the commit of the erasure if all nodes are up. At a load average of 70 on 32 cores,
+   `test_vacuum_returns_during_expiries_beside_refreshed_keys` had once warned about earlier transactions, of which there were none. By its duration, the preparation had used up that deadline.
 
 **Rejected.** A longer timeout only moves the limit. Counting the checks of the search as progress would let `VACUUM` wait for ever, because expiries never end.
 Checking a sample of each segment's keys would make the search cheaper, but not with a few hot keys.
