@@ -155,15 +155,23 @@ write_locally() {
     rm "$OUTPUT_DIRECTORY/local-cluster"
 }
 
+# usage: kill_node PROCESS_ID SECONDS
+# Returns after SECONDS, but not before the process has exited and released its ports.
+kill_node() {
+    kill -KILL "$1"
+    sleep "$2"
+    tail --pid "$1" --sleep-interval 0.1 --follow /dev/null
+}
+
 # usage: inject_fault kill|empty|pause|slow SECONDS
 inject_fault() {
     local process_id end_time=$((EPOCHSECONDS + $2))
     process_id=$(<"$process_id_file")
     echo "$1 n$MACHINE_INDEX $EPOCHREALTIME $end_time" >>"$OUTPUT_DIRECTORY/faults.txt"
     case $1 in
-    kill) kill -KILL "$process_id" && sleep "$2" && start_node ;;
+    kill) kill_node "$process_id" "$2" && start_node ;;
     empty)
-        kill -KILL "$process_id" && sleep "$2"
+        kill_node "$process_id" "$2"
         rm --recursive "$(grep ^data_directory "$config_file" | cut --delimiter '"' --fields 2)"
         start_node
         ;;
