@@ -48,7 +48,10 @@ impl Duplicates {
                 (processes.reply_source, self.is_superseded) = (Some(source), false);
                 return false;
             }
-            Packet::Removed { .. } | Packet::Superseded { .. } => return false,
+            Packet::Removed { .. }
+            | Packet::Superseded { .. }
+            | Packet::VersionRequest
+            | Packet::CommonVersion => return false,
         };
         let is_other_boot = |other: u64| other.abs_diff(tick) > MAX_TICK_DISTANCE;
         if processes.reply_source == Some(source) {

@@ -6,6 +6,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use rumordb_types::AbortOnPanic;
@@ -17,6 +18,7 @@ use crate::membership::{
     find_incompatible_version,
 };
 use crate::state::NetworkState;
+use crate::version::are_compatible;
 
 const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -88,6 +90,11 @@ fn handle_datagram(
     let Some((sender, packet)) = decoded.filter(|&(sender, _)| !state.is_blocked(sender)) else {
         return Vec::new();
     };
+    let version = bytes[0];
+    if state.is_version_retired(version) {
+        return Vec::new();
+    }
+    let is_upgraded = state.default_peer_version.load(Relaxed) == state.protocol_version;
     let is_duplicate = state.duplicates.write().record_packet(sender, source, &packet);
     let mut replies = Vec::new();
     match packet {
@@ -127,6 +134,12 @@ fn handle_datagram(
         {
             replies.push((sender, Packet::Removed { tick }))
         }
+        Packet::VersionRequest if is_upgraded => replies.push((sender, Packet::CommonVersion)),
+        Packet::CommonVersion => state.default_peer_version.store(version, Relaxed),
+        // A node on a new disk cannot hear from a member that is down.
+        Packet::Reply { .. } if !is_upgraded && version == state.protocol_version => {
+            replies.push((sender, Packet::VersionRequest))
+        }
         _ => {}
     }
     let peer = state.open_peer(sender);
@@ -136,7 +149,7 @@ fn handle_datagram(
         // The disk of a removed node may have moved to another machine.
         *peer.address.lock() = Some(source);
     }
-    *peer.protocol_version.lock() = bytes.first().copied();
+    *peer.protocol_version.lock() = Some(version);
     replies.extend(state.update_membership(|membership| membership.handle_packet(sender, packet)));
     replies
 }
@@ -147,8 +160,11 @@ fn report_incompatible_version(
     source: SocketAddr,
     next_warning_time: &mut Instant,
 ) {
+    let is_incompatible = |version| {
+        !are_compatible(state.protocol_version, version) || state.is_version_retired(version)
+    };
     let Some((sender, version)) =
-        find_incompatible_version(&state.gossip_key, state.protocol_version, bytes)
+        find_incompatible_version(&state.gossip_key, is_incompatible, bytes)
     else {
         return;
     };

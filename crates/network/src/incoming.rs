@@ -99,9 +99,9 @@ async fn authenticate_peer(
     let class_code = stream.read_u8().await?;
     let layout_digest = stream.read_u64_le().await?;
     let session = stream.get_ref().1;
-    let (Some([certificate, ..]), Some(_)) = (session.peer_certificates(), session.alpn_protocol())
-    else {
-        return Err(build_protocol_error("missing certificate or protocol version".to_owned()));
+    state.check_session_version(session)?;
+    let Some([certificate, ..]) = session.peer_certificates() else {
+        return Err(build_protocol_error("missing certificate".to_owned()));
     };
     verify_node_certificate(certificate, node)
         .map_err(|error| build_protocol_error(error.to_string()))?;

@@ -18,7 +18,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::version::list_offered_versions;
+use crate::version::{format_protocol_name, list_offered_versions};
 
 /// A failure to generate or to use keys.
 #[derive(Debug, thiserror::Error)]
@@ -142,9 +142,8 @@ impl NodeKeys {
                 .with_protocol_versions(&[&rustls::version::TLS13])?
                 .with_root_certificates(roots.clone())
                 .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
-        client.alpn_protocols = list_offered_versions(protocol_version)
-            .map(|version| format!("rumordb/{version}").into_bytes())
-            .collect();
+        client.alpn_protocols =
+            list_offered_versions(protocol_version).map(format_protocol_name).collect();
         client.resumption = Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());

@@ -174,12 +174,12 @@ impl Network {
 
     /// Returns whether every member understands the messages and commits of protocol `version`.
     pub fn is_version_common(&self, version: u8) -> bool {
-        let default_version = self.state.default_peer_version.load(Relaxed);
-        let get_version = |node| self.get_protocol_version(node).unwrap_or(default_version);
-        self.get_layout().nodes.iter().all(|node| get_version(node.id) >= version)
+        let has_version = |node| self.get_protocol_version(node) >= Some(version);
+        self.state.default_peer_version.load(Relaxed) >= version
+            || self.get_layout().nodes.iter().all(|node| has_version(node.id))
     }
 
-    /// Lets [`Self::is_version_common`] assume `version` for members from which no packet has arrived.
+    /// Records that all members have had `version`. Peers learn that, and refuse any earlier version too.
     pub fn set_default_peer_version(&self, version: u8) {
         self.state.default_peer_version.store(version, Relaxed);
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,10 +20,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::duplicates::Duplicates;
+use crate::frame::build_protocol_error;
 use crate::membership::Membership;
 use crate::peer::Peer;
 use crate::service::ServiceRegistry;
 use crate::traffic::TrafficCounters;
+use crate::version::parse_protocol_name;
 use crate::{MembershipView, NetworkConfig, NetworkError, TrafficClass, socket};
 
 /// The delays before the attempts of [`NetworkState::check_listener`]. There are two, because a
@@ -35,7 +38,7 @@ const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub struct NetworkState {
     pub node: NodeId,
     pub protocol_version: u8,
-    /// The version of a member from which no packet has arrived.
+    /// The version that all members have had, or 0 if that is unknown. Earlier ones are refused.
     pub default_peer_version: AtomicU8,
     pub layout: RwLock<Arc<Layout>>,
     /// Nodes with different first layouts would store a key in different partitions, so they do not
@@ -127,6 +130,19 @@ impl NetworkState {
 
     pub fn get_peer(&self, node: NodeId) -> Result<Arc<Peer>, NetworkError> {
         self.peers.read().get(&node).cloned().ok_or(NetworkError::UnknownNode(node))
+    }
+
+    /// Returns whether a node with `version` could receive commits that it would replay wrongly.
+    pub fn is_version_retired(&self, version: u8) -> bool {
+        version < self.default_peer_version.load(Relaxed)
+    }
+
+    /// Fails unless `session` has negotiated a protocol version that is not retired.
+    pub fn check_session_version(&self, session: &rustls::CommonState) -> io::Result<()> {
+        match session.alpn_protocol().and_then(parse_protocol_name) {
+            Some(version) if !self.is_version_retired(version) => Ok(()),
+            version => Err(build_protocol_error(format!("refused protocol version {version:?}"))),
+        }
     }
 
     /// Runs `future` on the network runtime. The result is `None` if the network shuts down first.

@@ -19,3 +19,15 @@ pub fn list_offered_versions(version: u8) -> impl Iterator<Item = u8> {
 pub fn are_compatible(left: u8, right: u8) -> bool {
     list_offered_versions(left.max(right)).any(|version| version == left.min(right))
 }
+
+const PROTOCOL_NAME_PREFIX: &str = "rumordb/";
+
+/// Returns the name of `version` in a TLS handshake.
+pub fn format_protocol_name(version: u8) -> Vec<u8> {
+    format!("{PROTOCOL_NAME_PREFIX}{version}").into_bytes()
+}
+
+/// Inverts [`format_protocol_name`].
+pub fn parse_protocol_name(name: &[u8]) -> Option<u8> {
+    str::from_utf8(name).ok()?.strip_prefix(PROTOCOL_NAME_PREFIX)?.parse().ok()
+}

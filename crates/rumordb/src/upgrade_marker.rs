@@ -1,7 +1,7 @@
 //! An empty file in the data directory which records that all members have had this protocol version.
 //!
 //! Without it, a node that restarts while a member is unreachable would write commits by the rules of the
-//! previous release. A member cannot return to that release, which refuses its data directory.
+//! previous release. A member cannot return to that release: its peers then refuse it.
 
 use std::io;
 use std::path::PathBuf;
@@ -28,7 +28,7 @@ pub fn apply_marker(config: &NodeConfig, network: &Network) -> io::Result<bool> 
     Ok(has_marker)
 }
 
-/// Writes the file once all members have reported this version. `network` must have the current layout.
+/// Writes the file once all members have reported this version, or a peer has reported that. `network` must have the current layout.
 pub async fn record_upgrade(file_system: Arc<dyn FileSystem>, network: Arc<Network>) {
     while !network.is_version_common(PROTOCOL_VERSION) {
         tokio::time::sleep(CHECK_INTERVAL).await;

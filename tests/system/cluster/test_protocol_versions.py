@@ -88,7 +88,7 @@ def test_changes_since_the_last_release_fit_the_protocol_version():
     ("old_text", "new_text", "required_increase"),
     [
         ("    Probe {\n        tick: u64,", "    /// New.\n    Probe {\n        round: u64,", 0),
-        ("        tick: u64,\n    },\n}", "        tick: u64,\n    },\n    Leave,\n}", 1),
+        ("}\n\n/// The heartbeats of", "    Leave,\n}\n\n/// The heartbeats of", 1),
         ("    Probe {\n", "    Leave,\n    Probe {\n", 2),
         ("    Probe {\n", "    Probe {\n        is_urgent: bool,\n", 2),
     ],

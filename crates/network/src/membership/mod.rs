@@ -229,7 +229,10 @@ impl Membership {
                 self.handle_reply(sender, tick, recipient_heartbeat, table);
                 return Vec::new();
             }
-            Packet::Removed { .. } | Packet::Superseded { .. } => return Vec::new(),
+            Packet::Removed { .. }
+            | Packet::Superseded { .. }
+            | Packet::VersionRequest
+            | Packet::CommonVersion => return Vec::new(),
         };
         if is_down && self.recovery_pull_count < MAX_RECOVERY_PULL_COUNT {
             self.recovery_pull_count += 1;

@@ -37,6 +37,10 @@ pub enum Packet {
     Superseded {
         tick: u64,
     },
+    /// Requests [`Self::CommonVersion`] from a node that knows it. Only equal versions exchange these two.
+    VersionRequest,
+    /// All members have had the sender's protocol version.
+    CommonVersion,
 }
 
 /// The heartbeats of consecutive node ids, usually in one byte each.
@@ -111,13 +115,13 @@ pub fn decode_packet(
 }
 
 /// Returns the sender and the protocol version of `bytes`, if that is an authentic packet of a version
-/// that is incompatible with `own_version`. Every version must keep these two fields and the MAC.
+/// for which `is_incompatible` is true. Every version must keep these two fields and the MAC.
 pub fn find_incompatible_version(
     key: &[u8; 32],
-    own_version: u8,
+    is_incompatible: impl Fn(u8) -> bool,
     bytes: &[u8],
 ) -> Option<(NodeId, u8)> {
-    let version = *bytes.first().filter(|&&version| !are_compatible(own_version, version))?;
+    let version = *bytes.first().filter(|&&version| is_incompatible(version))?;
     let sender = postcard::from_bytes(verify_packet(key, bytes)?.get(1..)?).ok()?;
     Some((sender, version))
 }
@@ -159,14 +163,15 @@ mod tests {
 
     #[test]
     fn packet_of_another_version_is_reported_and_not_decoded() {
+        let is_incompatible = |version| !are_compatible(PROTOCOL_VERSION, version);
         let mut bytes =
             encode_packet(&KEY, PROTOCOL_VERSION, NodeId(1), NodeId(2), &Packet::Pull { tick: 9 });
-        assert_eq!(find_incompatible_version(&KEY, PROTOCOL_VERSION, &bytes), None);
+        assert_eq!(find_incompatible_version(&KEY, is_incompatible, &bytes), None);
         bytes[0] = 1;
-        assert_eq!(find_incompatible_version(&KEY, PROTOCOL_VERSION, &bytes), None);
+        assert_eq!(find_incompatible_version(&KEY, is_incompatible, &bytes), None);
         let (content, mac) = bytes.split_last_chunk_mut().unwrap();
         *mac = blake3::keyed_hash(&KEY, content).into();
-        assert_eq!(find_incompatible_version(&KEY, PROTOCOL_VERSION, &bytes), Some((NodeId(1), 1)));
+        assert_eq!(find_incompatible_version(&KEY, is_incompatible, &bytes), Some((NodeId(1), 1)));
         assert_eq!(decode_packet(&KEY, PROTOCOL_VERSION, NodeId(2), &bytes), None);
     }
 
