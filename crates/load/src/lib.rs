@@ -25,7 +25,7 @@ mod upload;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -119,19 +119,16 @@ async fn run_load(mut options: LoadOptions) -> SqlResult<u64> {
 ///
 /// Files with different columns can update one row. Such an update also writes back the columns that
 /// share a `CHECK` with its own, so it must have read the other update.
-fn group_sources(table: &Table, sources: Vec<Arc<Source>>) -> Vec<Vec<Arc<Source>>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    let mut first_indices = HashMap::new();
-    for (index, source) in sources.into_iter().enumerate() {
+fn group_sources(table: &Table, mut sources: Vec<Arc<Source>>) -> Vec<Vec<Arc<Source>>> {
+    let list_omitted_names = |source: &Arc<Source>| {
         let schema = source.get_schema();
         let is_omitted =
             |name: &String| table.is_partial_row(schema) && schema.index_of(name).is_err();
-        let omitted_names = table.list_column_names().into_iter().filter(is_omitted).collect_vec();
-        let is_partial = !omitted_names.is_empty();
-        let order = (is_partial, *first_indices.entry(omitted_names).or_insert(index));
-        groups.entry(order).or_default().push(source);
-    }
-    groups.into_values().collect()
+        table.list_column_names().into_iter().filter(is_omitted).collect_vec()
+    };
+    sources.sort_by_cached_key(|source| !list_omitted_names(source).is_empty());
+    let groups = sources.into_iter().chunk_by(list_omitted_names);
+    groups.into_iter().map(|(_, group)| group.collect()).collect()
 }
 
 /// Returns the files that `options` names, and those of its directories.

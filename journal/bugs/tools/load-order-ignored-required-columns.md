@@ -10,6 +10,8 @@
 
 **Failed attempt.** The files with all required columns came next. A second independent test then broke a `CHECK` of existing rows that held in the order of the arguments.
 
+A third test found that a file was still loaded with an earlier one that had the same columns, ahead of the files between them. Only adjacent files now form a group.
+
 **Cost.** None.
 
 **Tests.** `tools/test_load_file_order.py`, `tools/test_load_order_with_checks.py`.

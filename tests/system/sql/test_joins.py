@@ -263,3 +263,15 @@ def test_wide_numeric_of_a_dimension_is_a_whole_join_key(start_cluster, strategy
     query = """SELECT item_id, count(b.amount), count(*) FILTER (WHERE b.amount > 0) FROM sales
                LEFT JOIN items i ON i.id = item_id LEFT JOIN bands b USING (amount) GROUP BY 1 ORDER BY 1"""
     assert fetch_rows(connection, query) == [(0, 3000, 0), (1, 0, 0), (2, 3000, 3000)]
+
+
+def test_anti_join_selects_a_null_test_of_the_padded_table(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY); INSERT INTO stock VALUES (1), (2)",
+        "CREATE TABLE deliveries (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO deliveries VALUES (2, 5)",
+    )
+    query = """SELECT s.id, d.quantity IS NULL, d.id IS NOT NULL
+               FROM stock s LEFT JOIN deliveries d ON d.id = s.id WHERE d.id IS NULL"""
+    assert fetch_rows(cluster.connect(), query) == [(1, True, False)]

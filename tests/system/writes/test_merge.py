@@ -30,3 +30,16 @@ def test_each_action_needs_its_privilege(start_cluster):
         assert capture_error(clerk, MERGE, [1]).sqlstate == "42501"
     cluster.run_statements("GRANT SELECT ON stock TO clerk")
     assert clerk.execute(MERGE, [1]).rowcount == 2
+
+
+def test_merge_with_a_limited_source_increments_by_a_subquery(start_cluster):
+    cluster = start_cluster()
+    cluster.run_statements(
+        SETUP,
+        "CREATE TABLE deliveries (id int PRIMARY KEY, amount int)",
+        "INSERT INTO deliveries VALUES (1, 2), (2, 3), (3, 4)",
+        """MERGE INTO stock USING (SELECT id FROM deliveries ORDER BY id LIMIT 2) d ON stock.id = d.id
+        WHEN MATCHED THEN UPDATE SET quantity = quantity + (SELECT max(amount) FROM deliveries)
+        WHEN NOT MATCHED THEN INSERT VALUES (d.id, 0)""",
+    )
+    assert fetch_rows(cluster.connect(), "TABLE stock ORDER BY id") == [(1, 14), (2, 0)]

@@ -37,6 +37,8 @@ fn convert_to_anti_join(plan: &LogicalPlan) -> Option<LogicalPlan> {
     let is_key = join.null_equality == NullEquality::NullEqualsNothing
         && join.on.iter().any(|pair| pair.1 == **tested);
     (is_key || !field.is_nullable()).then_some(())?;
+    let mut columns = projection.expr.iter().flat_map(Expr::column_refs);
+    columns.all(|column| join.left.schema().has_column(column)).then_some(())?;
     let anti_join = replace_inputs(
         &Join { join_type: JoinType::LeftAnti, ..join.clone() },
         [join.left.clone(), join.right.clone()],

@@ -260,7 +260,7 @@ impl Session {
         let direct: Option<Vec<_>> = rows.iter().map(bind_row).collect();
         let direct = direct.filter(|_| !update.has_condition);
         let is_determined = |column| update.determines_column(schema, column);
-        let dependent = self.list_dependent_columns(&update.assignments, arguments).await?;
+        let dependent = self.list_dependent_columns(&update.assignments, arguments, &[]).await?;
         let is_read_required = update.reads_existing_row
             || !dependent.is_empty()
             || !Returning::reads_only(plan.returning.as_ref(), is_determined);

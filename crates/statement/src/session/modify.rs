@@ -137,7 +137,7 @@ impl Session {
         arguments: &Arguments,
     ) -> SqlResult<Option<(Modification, Arc<TableSchema>)>> {
         let (schema, Some(by_key)) = (&plan.table.schema, &plan.by_key) else { return Ok(None) };
-        if !self.list_dependent_columns(plan.get_assignments(), arguments).await?.is_empty() {
+        if !self.list_dependent_columns(plan.get_assignments(), arguments, &[]).await?.is_empty() {
             return Ok(None);
         }
         let Ok(keys) = self.list_keys(schema, &by_key.predicate, arguments).await else {
@@ -211,19 +211,21 @@ impl Session {
         &mut self,
         plans: &[AssignmentPlan],
         arguments: &Arguments,
+        inputs: &[RecordBatch],
     ) -> SqlResult<Vec<usize>> {
         let mut columns = Vec::new();
         for plan in plans {
             let Some(increment) = plan.get_increment() else { continue };
             let mut is_dependent = false;
             if let Some(query) = increment.independence_query.clone() {
-                match Box::pin(self.bind_query(query, arguments.clone(), Vec::new())).await {
+                match Box::pin(self.bind_query(query, arguments.clone(), inputs.to_vec())).await {
                     Err(error) if error.state == SqlState::UNDEFINED_COLUMN => is_dependent = true,
                     result => drop(result?),
                 }
             }
             if let Some(casts) = &increment.casts {
-                let binding = self.bind_query(casts.query.clone(), arguments.clone(), Vec::new());
+                let binding =
+                    self.bind_query(casts.query.clone(), arguments.clone(), inputs.to_vec());
                 is_dependent |= casts.may_round(&Box::pin(binding).await?.columns);
             }
             columns.extend(is_dependent.then_some(plan.column));
@@ -240,7 +242,7 @@ impl Session {
         inputs: Vec<RecordBatch>,
     ) -> SqlResult<(Modification, Arc<TableSchema>)> {
         let dependent_columns =
-            self.list_dependent_columns(plan.get_assignments(), arguments).await?;
+            self.list_dependent_columns(plan.get_assignments(), arguments, &inputs).await?;
         let rows = self.run_query(query, arguments, inputs).await?;
         check_assigned_columns(
             &plan.table.schema,
