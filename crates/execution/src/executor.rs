@@ -94,6 +94,7 @@ pub struct Executor {
     pub(crate) exchange_spill_size: AtomicU64,
     pub(crate) suspected_nodes: SuspectedNodes,
     pub(crate) slow_nodes: Arc<relay::SlowNodes>,
+    pub(crate) hedge_history: coordinator::HedgeHistory,
     pub(crate) lookup_permits: lookup::LookupPermits,
     /// Runs coordination beside the connections of queries. It stays responsive while the query threads are busy.
     pub(crate) network_runtime: Handle,
@@ -138,6 +139,7 @@ impl Executor {
             snapshots: SnapshotCache::default(),
             suspected_nodes: SuspectedNodes::default(),
             slow_nodes: Arc::default(),
+            hedge_history: Default::default(),
             network_runtime,
             query_runtime,
             background_runtime: ThreadPool::start_background()?,

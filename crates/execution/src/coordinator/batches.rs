@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rumordb_network::TrafficClass;
 use rumordb_types::{NodeId, SqlResult};
 
-use super::{Coordinator, Duration, Event};
+use super::{Coordinator, Duration, Event, find_single_scan};
 use crate::exchange::ExchangeKind;
 use crate::protocol::{AWAIT_SERVICE, BATCH_SERVICE, decode_message, encode_message};
 use crate::relay::{BatchReply, BatchRequest, list_groups, report_slow_node, send_release};
@@ -162,11 +162,13 @@ impl Coordinator {
     /// overtaken relays indicate a busy cluster instead.
     pub(super) fn suspect_overtaken_relays(&self) {
         let relays = self.scheduler.list_overtaken_relays().collect_vec();
-        let is_single_scan =
-            matches!(&self.stages[..], [scan, _] if scan.encoded_combiner.is_some());
+        let is_single_scan = find_single_scan(&self.stages).is_some();
         for &relay in &relays {
             self.executor.suspect_node(relay);
-            if is_single_scan && relays.len() <= MAX_REPORTED_RELAY_COUNT {
+            // A short stage is also overtaken after a single delay, such as a retransmission.
+            let is_confirmed = !self.scheduler.get_overtaken_nodes().contains(&relay)
+                || self.executor.slow_nodes.record_delay(relay);
+            if is_single_scan && is_confirmed && relays.len() <= MAX_REPORTED_RELAY_COUNT {
                 report_slow_node(&self.executor, relay);
             }
         }

@@ -2,6 +2,7 @@
 
 mod batches;
 mod hash_file;
+mod hedge_history;
 mod prepare;
 mod result;
 mod sent_rows;
@@ -42,9 +43,12 @@ use crate::{
     StageMetrics, TaskCompletion, TaskEnvironment,
 };
 
+pub(crate) use self::hedge_history::HedgeHistory;
 pub use self::result::ResultStream;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// The interval until the query has the age [`MAX_CLOCK_STEP`], in which short stages start their hedges.
+const INITIAL_TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// The most that the scheduler's clock advances at once, so that a coordinator that was paused
 /// itself does not blame the other nodes.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(200);
@@ -83,6 +87,10 @@ pub fn start_query(
     let mut scheduler = Scheduler::new(descriptors, executor.get_node_id(), suspected_nodes);
     scheduler.set_deadline(read_plan.deadline.limit_timeout(Duration::MAX));
     scheduler.avoid_nodes(read_plan.avoided_nodes.iter().copied());
+    if let Some(fragment) = find_single_scan(&stages) {
+        let task_count = stages[0].partitions.len();
+        scheduler.set_late_nodes(executor.hedge_history.list_late_nodes(fragment, task_count));
+    }
     let coordinator = Coordinator {
         scheduler,
         executor: executor.clone(),
@@ -102,6 +110,12 @@ pub fn start_query(
     let coordination =
         AbortOnDropHandle::new(executor.network_runtime.spawn(coordinator.run_query()));
     Ok(ResultStream::new(schema, metrics, receiver, coordination))
+}
+
+/// Returns the encoded fragment of the first of `stages`, if only the last stage follows its combiner.
+fn find_single_scan(stages: &[PreparedStage]) -> Option<&Bytes> {
+    let [scan, _] = stages else { return None };
+    scan.encoded_combiner.as_ref().and(scan.encoded_fragment.as_ref())
 }
 
 struct Coordinator {
@@ -158,12 +172,16 @@ impl Coordinator {
     async fn handle_events(&mut self) -> SqlResult<ResultPart> {
         let (mut now, mut last_instant) = (Duration::ZERO, Instant::now());
         loop {
+            let credit = self.executor.hedge_history.get_credit();
+            self.scheduler.set_hedge_credit(credit);
             let actions = self.scheduler.poll_actions(now);
+            self.executor.hedge_history.charge_hedges(credit - self.scheduler.get_hedge_credit());
             let actions = actions.map_err(|failure| self.describe_failure(failure))?;
             self.perform_actions(actions)?;
+            let interval = if now < MAX_CLOCK_STEP { INITIAL_TICK_INTERVAL } else { TICK_INTERVAL };
             let mut next_event = tokio::select! {
                 Some(event) = self.events.next() => Some(event),
-                () = tokio::time::sleep(TICK_INTERVAL) => None,
+                () = tokio::time::sleep(interval) => None,
             };
             let step = std::mem::replace(&mut last_instant, Instant::now()).elapsed();
             now += step.min(MAX_CLOCK_STEP);
@@ -423,6 +441,16 @@ impl Coordinator {
             .boxed()
     }
 
+    fn record_hedges(&self) {
+        let history = &self.executor.hedge_history;
+        let task_count = self.attempts.values().filter(|record| record.output.is_some()).count();
+        history.add_credit(task_count);
+        if let Some(fragment) = find_single_scan(&self.stages) {
+            let has_task = |node| self.participants.contains_key(&node);
+            history.record_execution(fragment, self.scheduler.get_overtaken_nodes(), has_task);
+        }
+    }
+
     fn describe_failure(&self, failure: QueryFailure) -> SqlError {
         let (tasks, cause) = match failure {
             QueryFailure::Error(error) => return error,
@@ -460,5 +488,6 @@ impl Drop for Coordinator {
         self.executor.queries.release_state(self.query);
         self.release_participants();
         self.suspect_overtaken_relays();
+        self.record_hedges();
     }
 }

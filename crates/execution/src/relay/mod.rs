@@ -46,6 +46,9 @@ pub const MAX_DIRECT_TASK_COUNT: usize = 32;
 /// A long batch gets half as long again.
 const MIN_GRACE_PERIOD: Duration = Duration::from_millis(80);
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(200);
+/// The minimum in a batch of more than two attempts, whose median is more reliable. It is about the round
+/// trip between regions that a hedge costs.
+const MIN_WIDE_GRACE_PERIOD: Duration = Duration::from_millis(30);
 
 /// The request of [`crate::protocol::BATCH_SERVICE`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,7 +150,8 @@ async fn collect_replies(
         }
         if batch.separate.len() == half_count {
             let median = start_time.elapsed();
-            let grace_period = median.clamp(MIN_GRACE_PERIOD, MAX_GRACE_PERIOD).max(median / 2);
+            let min_period = if half_count > 1 { MIN_WIDE_GRACE_PERIOD } else { MIN_GRACE_PERIOD };
+            let grace_period = median.clamp(min_period, MAX_GRACE_PERIOD).max(median / 2);
             deadline = Some(Instant::now() + grace_period);
         }
     }

@@ -4,6 +4,7 @@
 //! each of them coordinates too few queries to learn it in time. They then choose the next member.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,17 +16,30 @@ use crate::protocol::{SLOW_NODE_SERVICE, encode_message};
 
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(600);
 
-/// The reported nodes, each with the time of its last report.
+/// A brief delay is reported if it recurs after at least the first time, and within the second.
+const RECURRENCE_RANGE: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(10);
+
 #[derive(Default)]
-pub struct SlowNodes(Mutex<HashMap<NodeId, Instant>>);
+pub struct SlowNodes {
+    /// The reported nodes, each with the time of its last report.
+    reports: Mutex<HashMap<NodeId, Instant>>,
+    /// The time at which each relay last delayed a short stage of this node.
+    delays: Mutex<HashMap<NodeId, Instant>>,
+}
 
 impl SlowNodes {
     pub fn add_report(&self, node: NodeId) {
-        self.0.lock().insert(node, Instant::now());
+        self.reports.lock().insert(node, Instant::now());
+    }
+
+    /// Records that `relay` has delayed a short stage, and returns whether it has recently done so before.
+    pub fn record_delay(&self, relay: NodeId) -> bool {
+        let previous_time = self.delays.lock().insert(relay, Instant::now());
+        previous_time.is_some_and(|time| RECURRENCE_RANGE.contains(&time.elapsed()))
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        let mut reports = self.0.lock();
+        let mut reports = self.reports.lock();
         reports.retain(|_, time| time.elapsed() < AVOIDANCE_DURATION);
         reports.keys().copied().collect()
     }

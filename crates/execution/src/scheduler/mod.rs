@@ -24,7 +24,8 @@ use rumordb_types::{NodeId, SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
 use self::liveness::Liveness;
-use self::stage::{Attempt, MAX_REFUSAL_COUNT, Output, StageState, TaskState};
+pub use self::stage::MIN_SHORT_STAGE_TASK_COUNT;
+use self::stage::{Attempt, Lateness, MAX_REFUSAL_COUNT, Output, StageState, TaskState};
 use crate::StageIndex;
 use crate::executor::CUT_TIMEOUT;
 use crate::sink::build_interruption_error;
@@ -151,8 +152,16 @@ pub struct Scheduler {
     liveness: Liveness,
     /// The nodes whose attempt a later one overtook. Later stages avoid them.
     slow_nodes: BTreeSet<NodeId>,
+    /// Those of [`Self::avoid_nodes`], which are also in `slow_nodes`.
+    avoided_nodes: BTreeSet<NodeId>,
     /// The relays that have not replied since one of their attempts was overtaken.
     overtaken_relays: BTreeSet<NodeId>,
+    /// The nodes that were late in earlier executions of the stage. They get no first attempt.
+    late_nodes: BTreeSet<NodeId>,
+    /// The nodes, or their silent relays, that the hedge of a short stage has overtaken.
+    overtaken_nodes: BTreeSet<NodeId>,
+    /// The number of hedges that short stages and stalled tasks may still start.
+    hedge_credit: usize,
     /// The task of every attempt, by attempt id.
     attempt_tasks: Vec<TaskId>,
     actions: Vec<Action>,
@@ -173,7 +182,11 @@ impl Scheduler {
             stages,
             liveness,
             slow_nodes: BTreeSet::new(),
+            avoided_nodes: BTreeSet::new(),
             overtaken_relays: BTreeSet::new(),
+            late_nodes: BTreeSet::new(),
+            overtaken_nodes: BTreeSet::new(),
+            hedge_credit: 0,
             attempt_tasks: vec![],
             actions: vec![],
             failure: None,
@@ -200,7 +213,28 @@ impl Scheduler {
 
     /// Gives `nodes` only the tasks that no other node can run.
     pub fn avoid_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.slow_nodes.extend(nodes);
+        self.avoided_nodes.extend(nodes);
+        self.slow_nodes.extend(&self.avoided_nodes);
+    }
+
+    /// Gives `nodes` only hedges, and the tasks that no other node can run.
+    pub fn set_late_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.late_nodes = nodes;
+    }
+
+    /// Returns the nodes that the hedge of a short stage has overtaken.
+    pub fn get_overtaken_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.overtaken_nodes
+    }
+
+    /// Lets short stages and stalled tasks start `hedge_count` further hedges.
+    pub fn set_hedge_credit(&mut self, hedge_count: usize) {
+        self.hedge_credit = hedge_count;
+    }
+
+    /// Returns the unused part of [`Self::set_hedge_credit`].
+    pub fn get_hedge_credit(&self) -> usize {
+        self.hedge_credit
     }
 
     /// Reports that `attempt` completed, and returns whether its output is accepted.
@@ -227,6 +261,9 @@ impl Scheduler {
             other_attempts.filter(|other| other.started_at < attempt.started_at);
         let unreported_attempts = overtaken_attempts.clone().filter(|other| !other.is_late);
         self.overtaken_relays.extend(unreported_attempts.filter_map(|other| other.relay));
+        if attempt.hedge_reason == Some(Lateness::ShortStraggler) {
+            self.overtaken_nodes.extend(overtaken_attempts.clone().map(Attempt::get_delaying_node));
+        }
         self.slow_nodes.extend(overtaken_attempts.map(|other| other.node));
         self.stages[id.stage].refund_hedge(id.index, attempt);
         self.discard_output(id);
@@ -313,17 +350,29 @@ impl Scheduler {
         for (stage, must_run) in demand.iter().enumerate() {
             let has_inputs = self.find_tasks_with_inputs(stage);
             let typical_attempt = self.stages[stage].find_typical_attempt();
-            for index in 0..must_run.len() {
+            // The task of a late node chooses last, so that it displaces no other task from its caches.
+            let is_displaced = |&index: &usize| {
+                let node = self.get_candidates(TaskId { stage, index }).first();
+                node.is_some_and(|node| self.late_nodes.contains(node))
+            };
+            let (displaced, others): (Vec<_>, Vec<_>) = (0..must_run.len()).partition(is_displaced);
+            for index in others.into_iter().chain(displaced) {
                 let id = TaskId { stage, index };
                 if !must_run[index] {
                     self.cancel_attempts(id);
                 } else if self.stages[stage].descriptor.has_sink && self.get_task(id).has_started {
                     self.check_sink_task(now, id)?;
                 } else if has_inputs[index] {
-                    let is_straggler = typical_attempt.is_some_and(|typical| {
-                        self.stages[stage].is_straggler(now, index, typical)
+                    let lateness = typical_attempt.and_then(|typical| {
+                        self.stages[stage].find_lateness(now, index, typical, self.hedge_credit > 0)
                     });
-                    self.start_attempts(now, id, is_straggler, &mut running_counts);
+                    // A replica that an earlier query has suspected may be the only one with warm caches.
+                    if lateness.is_some() {
+                        let nodes = self.get_candidates(id).iter().take(MAX_REFUSAL_COUNT);
+                        watched_nodes
+                            .extend(nodes.filter(|&&node| !self.liveness.is_responsive(node)));
+                    }
+                    self.start_attempts(now, id, lateness, &mut running_counts);
                 }
             }
         }
@@ -395,7 +444,7 @@ impl Scheduler {
         &mut self,
         now: Duration,
         id: TaskId,
-        is_straggler: bool,
+        lateness: Option<Lateness>,
         running_counts: &mut BTreeMap<NodeId, usize>,
     ) {
         let task = self.get_task(id);
@@ -411,21 +460,25 @@ impl Scheduler {
         };
         for _ in live_count..required_count {
             if let Some(node) = self.choose_node(id, running_counts, |_| true) {
-                self.start_attempt(now, id, node, running_counts);
+                self.start_attempt(now, id, node, None, running_counts);
             }
         }
-        if is_straggler && live_count == required_count {
+        let is_stalled = lateness == Some(Lateness::Stalled);
+        let max_count = if is_stalled { MAX_REFUSAL_COUNT - 1 } else { required_count };
+        if lateness.is_some() && (required_count..=max_count).contains(&live_count) {
             // By the time that one relay reports a straggler, the members of the others have most
             // likely finished, although their relays still wait for stragglers of their own.
             let is_late = self.get_task(id).attempts.iter().any(|attempt| attempt.is_late);
             let is_idle = |node| {
-                !self.slow_nodes.contains(&node)
+                (is_stalled || !self.slow_nodes.contains(&node))
+                    && !self.avoided_nodes.contains(&node)
                     && (!running_counts.contains_key(&node)
                         || (is_late && !self.is_known_to_run(node)))
             };
             if let Some(node) = self.choose_node(id, running_counts, is_idle) {
                 self.stages[id.stage].hedged_tasks.insert(id.index);
-                self.start_attempt(now, id, node, running_counts);
+                self.hedge_credit -= usize::from(lateness.is_some_and(Lateness::uses_credit));
+                self.start_attempt(now, id, node, lateness, running_counts);
             }
         }
     }
@@ -442,8 +495,12 @@ impl Scheduler {
         });
         let is_allowed = |node| self.liveness.is_responsive(node) && is_allowed(node);
         let is_fast = |node| is_allowed(node) && !self.slow_nodes.contains(&node);
+        let has_started = self.get_task(id).has_started;
+        let is_preferred =
+            |node| is_fast(node) && (has_started || !self.late_nodes.contains(&node));
         stage
-            .choose_node(id.index, affinity_node, running_counts, is_fast)
+            .choose_node(id.index, affinity_node, running_counts, is_preferred)
+            .or_else(|| stage.choose_node(id.index, affinity_node, running_counts, is_fast))
             .or_else(|| stage.choose_node(id.index, affinity_node, running_counts, is_allowed))
     }
 
@@ -452,6 +509,7 @@ impl Scheduler {
         now: Duration,
         task: TaskId,
         node: NodeId,
+        hedge_reason: Option<Lateness>,
         running_counts: &mut BTreeMap<NodeId, usize>,
     ) {
         let attempt = AttemptId(self.attempt_tasks.len() as u32);
@@ -462,8 +520,15 @@ impl Scheduler {
             input_size = input_size.saturating_add(output.get_byte_count(task.index));
         }
         let is_retry = self.get_task(task).has_started;
-        let state =
-            Attempt { id: attempt, node, started_at: now, input_size, relay: None, is_late: false };
+        let state = Attempt {
+            id: attempt,
+            node,
+            started_at: now,
+            input_size,
+            relay: None,
+            is_late: false,
+            hedge_reason,
+        };
         self.stages[task.stage].add_attempt(task.index, state);
         self.attempt_tasks.push(task);
         self.liveness.add_participant(now, node);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rumordb_types::NodeId;
 
-use super::stage::Attempt;
+use super::stage::{Attempt, Lateness};
 use super::{Action, AttemptId, Scheduler, TaskId};
 
 impl Scheduler {
@@ -41,11 +41,12 @@ impl Scheduler {
         self.overtaken_relays.iter().copied()
     }
 
-    /// Returns the node of the slow attempt of `task` that `attempt` hedges, if it is a hedge.
+    /// Returns the node of the slow attempt of `task`, if `attempt` is a hedge that waits for an idle node.
     pub fn find_hedged_node(&self, task: TaskId, attempt: AttemptId) -> Option<NodeId> {
         let is_hedged = self.stages[task.stage].hedged_tasks.contains(&task.index);
-        let first = self.get_task(task).attempts.first()?;
-        (is_hedged && first.id != attempt).then_some(first.node)
+        let (first, later) = self.get_task(task).attempts.split_first()?;
+        let reason = later.iter().find(|other| other.id == attempt)?.hedge_reason;
+        (is_hedged && reason != Some(Lateness::ShortStraggler)).then_some(first.node)
     }
 
     /// Returns whether `node` is neither suspected nor slow.

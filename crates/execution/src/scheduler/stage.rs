@@ -22,6 +22,30 @@ const STRAGGLER_MARGIN: Duration = Duration::from_millis(300);
 const REGIONAL_STRAGGLER_RATIO: f64 = 3.0;
 /// A task that its relay reports as late is hedged at once, if it reads fewer bytes from exchanges.
 const MAX_PROMPT_HEDGE_INPUT_SIZE: u64 = 1 << 20;
+/// A stage is short if it has this many tasks, and its median task ends within [`STRAGGLER_MARGIN`].
+pub const MIN_SHORT_STAGE_TASK_COUNT: usize = 9;
+/// A straggler of a short stage has run twice the median duration, and at least this much longer. That
+/// exceeds the grace period of a relay, whose report tells a slow member from a slow relay.
+const SHORT_STAGE_MARGIN: Duration = Duration::from_millis(60);
+/// A task is stalled once each of its attempts has run this many times the limit of a straggler.
+const STALL_RATIO: f64 = 4.0;
+
+/// The reason for a further attempt of a running task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lateness {
+    /// It is a straggler of a short stage. The attempt costs little, so it does not wait for an idle node.
+    ShortStraggler,
+    Straggler,
+    /// Neither the completed hedges of other tasks nor an earlier one of this task prevent the attempt.
+    Stalled,
+}
+
+impl Lateness {
+    /// Returns whether the hedge counts against the limit for all queries of the coordinator.
+    pub fn uses_credit(self) -> bool {
+        self != Self::Straggler
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct StageState {
@@ -60,6 +84,8 @@ pub(super) struct Attempt {
     pub relay: Option<NodeId>,
     /// Whether its relay has stopped waiting for it.
     pub is_late: bool,
+    /// Why it started beside an earlier attempt, if that was slow.
+    pub hedge_reason: Option<Lateness>,
 }
 
 #[derive(Debug)]
@@ -152,27 +178,67 @@ impl StageState {
         })
     }
 
-    /// Returns whether task `index` deserves a second attempt for being slow.
+    /// Returns why task `index` deserves a further attempt for being slow, if it does. `has_credit` says that
+    /// the node may start a hedge that [`Lateness::uses_credit`].
     ///
     /// The comparison is with its peers and in proportion to its input, so neither a uniformly busy
     /// cluster nor a hot key causes hedging. A task that has lost an attempt is behind its peers already,
     /// on a replica with cold caches, so it does not wait. The budget bounds the extra load in any case.
-    pub fn is_straggler(&self, now: Duration, index: usize, typical: TypicalAttempt) -> bool {
-        let [attempt] = self.tasks[index].attempts[..] else { return false };
-        let hedge_budget = (self.tasks.len() / if attempt.is_late { 5 } else { 10 }).max(2);
+    pub fn find_lateness(
+        &self,
+        now: Duration,
+        index: usize,
+        typical: TypicalAttempt,
+        has_credit: bool,
+    ) -> Option<Lateness> {
+        let task = &self.tasks[index];
+        let attempt = task.attempts.last()?;
+        let age = now.saturating_sub(attempt.started_at);
         let size_ratio = (attempt.input_size as f64 / typical.input_size.max(1) as f64).max(1.0);
         let expected_seconds = typical.duration.as_secs_f64() * size_ratio;
         let ratio =
             if self.descriptor.is_balanced { STRAGGLER_RATIO } else { REGIONAL_STRAGGLER_RATIO };
         let limit_seconds =
             (expected_seconds * ratio).max(expected_seconds + STRAGGLER_MARGIN.as_secs_f64());
-        self.hedged_tasks.len() < hedge_budget
-            && (!self.tasks[index].failed_nodes.is_empty()
-                || (attempt.is_late
-                    && self.descriptor.is_balanced
-                    && size_ratio < STRAGGLER_RATIO
-                    && attempt.input_size < MAX_PROMPT_HEDGE_INPUT_SIZE)
-                || now.saturating_sub(attempt.started_at).as_secs_f64() > limit_seconds)
+        let has_small_input =
+            size_ratio < STRAGGLER_RATIO && attempt.input_size < MAX_PROMPT_HEDGE_INPUT_SIZE;
+        // A fifth of the tasks covers the batch of one relay.
+        let hedge_budget = (self.tasks.len() / if attempt.relay.is_some() { 5 } else { 10 }).max(2);
+        if task.attempts.len() == 1 && self.hedged_tasks.len() < hedge_budget {
+            let short_limit = typical.duration + typical.duration.max(SHORT_STAGE_MARGIN);
+            if has_credit
+                && has_small_input
+                && self.is_short(typical)
+                && (attempt.is_late || age > short_limit)
+            {
+                return Some(Lateness::ShortStraggler);
+            }
+            if !task.failed_nodes.is_empty()
+                || (attempt.is_late && self.descriptor.is_balanced && has_small_input)
+                || age.as_secs_f64() > limit_seconds
+            {
+                return Some(Lateness::Straggler);
+            }
+        }
+        let count_running_hedges =
+            || self.tasks.iter().filter(|task| task.attempts.len() > 1).count();
+        (has_credit
+            && age.as_secs_f64() > limit_seconds * STALL_RATIO
+            && (task.attempts.len() > 1 || count_running_hedges() < hedge_budget))
+            .then_some(Lateness::Stalled)
+    }
+
+    fn is_short(&self, typical: TypicalAttempt) -> bool {
+        self.descriptor.is_gathered
+            && self.tasks.len() >= MIN_SHORT_STAGE_TASK_COUNT
+            && typical.duration < STRAGGLER_MARGIN
+    }
+}
+
+impl Attempt {
+    /// Returns the relay if that has not reported on the attempt, and else the attempt's node.
+    pub fn get_delaying_node(&self) -> NodeId {
+        self.relay.filter(|_| !self.is_late).unwrap_or(self.node)
     }
 }
 

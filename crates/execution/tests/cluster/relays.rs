@@ -42,13 +42,20 @@ async fn stalled_or_stopped_member_or_relay_changes_no_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn stalled_member_is_hedged_in_every_query() {
+async fn stalled_member_is_hedged_until_it_gets_no_task() {
     let fixture = Fixture::start(9, 1000).await;
     fixture.gates[7].set_closed(true);
-    for _ in 0..5 {
+    let mut hedged_count = 0;
+    loop {
         let (rows, metrics) = fixture.run_query(build_relayed_scan(&fixture)).await.unwrap();
         assert_eq!(rows, fixture.list_rows(&[ID]));
+        if !metrics.stages[0].nodes.contains_key(&rumordb_types::NodeId(7)) {
+            break;
+        }
         assert!(sum_metrics(&metrics).retry_count > 0);
+        hedged_count += 1;
+        assert!(hedged_count < 200, "node 7 still gets a task in each query");
     }
+    assert!(hedged_count > 0);
     fixture.wait_until_released().await;
 }

@@ -288,6 +288,57 @@ fn fault_of_a_relay_or_of_its_member_delays_a_scan_on_300_nodes_briefly() {
     }
 }
 
+/// Returns a scan of 30 nodes whose tasks take 20 ms.
+fn build_short_scan(hedge_credit: usize) -> Simulation {
+    let mut scan = build_partition_stage(&Layout::build_uniform(30, 3), 1, true);
+    scan.task_sizes.fill(20);
+    let mut simulation = Simulation::new(vec![scan, build_last_stage()]);
+    simulation.scheduler.set_hedge_credit(hedge_credit);
+    simulation
+}
+
+#[test]
+fn straggler_of_a_short_stage_is_hedged_early_while_the_node_has_credit() {
+    for (hedge_credit, range) in [(1, 0..150), (0, 300..400)] {
+        let mut simulation = build_short_scan(hedge_credit);
+        simulation.run_query(&[(0, NodeId(4), Condition::Paused)]).unwrap();
+        assert!(range.contains(&simulation.now.as_millis()), "{:?}", simulation.now);
+        assert_eq!(simulation.count_retries(), 1);
+        assert_eq!(simulation.scheduler.get_overtaken_nodes().len(), hedge_credit);
+    }
+}
+
+#[test]
+fn late_node_gets_no_task_and_displaces_no_other() {
+    let (layout, late_node) = (Layout::build_uniform(30, 3), NodeId(3));
+    let mut simulation = build_short_scan(0);
+    simulation.scheduler.set_late_nodes([late_node].into());
+    simulation.run_query(&[]).unwrap();
+    for dispatch in simulation.dispatches.iter().filter(|dispatch| dispatch.task.stage == 0) {
+        let first_replica = layout.partitions[dispatch.task.index].replicas[0];
+        assert_eq!(dispatch.node == first_replica, first_replica != late_node);
+    }
+}
+
+#[test]
+fn stalled_task_is_hedged_after_others_have_used_the_budget() {
+    let stalled = Condition::Running { slowdown: 4000 };
+    let faults = (1..8).map(|replica_set| (0, NodeId(3 * replica_set), stalled)).collect_vec();
+    let mut simulation = build_short_scan(64);
+    simulation.run_query(&faults).unwrap();
+    assert_eq!(simulation.count_retries(), faults.len());
+    assert!(simulation.now < Duration::from_secs(2), "{:?}", simulation.now);
+}
+
+#[test]
+fn task_whose_hedge_stalls_too_runs_on_the_third_replica() {
+    let stalled = Condition::Running { slowdown: 4000 };
+    let mut simulation = build_short_scan(64);
+    simulation.run_query(&[(0, NodeId(3), stalled), (50, NodeId(4), stalled)]).unwrap();
+    assert_eq!(simulation.count_retries(), 2);
+    assert!(simulation.now < Duration::from_secs(2), "{:?}", simulation.now);
+}
+
 /// Returns a random tree of stages.
 fn generate_stages(random: &mut StdRng, layout: &Layout) -> Vec<ModelStage> {
     let last_index = random.random_range(1..5);
@@ -345,6 +396,7 @@ fn run_seeded_faults(uses_relays: bool) -> usize {
         let stages = generate_stages(&mut random, &layout);
         let mut simulation = Simulation::new(stages.clone());
         simulation.uses_relays = uses_relays;
+        simulation.scheduler.set_hedge_credit(seed as usize % 2 * 64);
         if let Err(failure) = simulation.run_query(&faults) {
             let QueryFailure::Unavailable { tasks, .. } = failure else {
                 panic!("seed {seed}: {failure:?}")
