@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rumordb_replication::Replication;
 use rumordb_segment::{ColumnStatistics, Segment};
 use rumordb_storage::TableStatistics;
-use rumordb_types::{Distribution, TableId, TableSchema};
+use rumordb_types::{ColumnId, Distribution, TableId, TableSchema};
 
 use super::selectivity::convert_to_number;
 use super::{ColumnEstimate, Estimate, TableEstimates};
@@ -20,12 +20,36 @@ use super::{ColumnEstimate, Estimate, TableEstimates};
 const CACHE_LIFETIME: Duration = Duration::from_secs(1);
 /// A table with fewer rows can change its size many times over within [`CACHE_LIFETIME`].
 const MIN_CACHED_ROW_COUNT: f64 = 2e4;
+/// Merging the statistics of a partition with this many rows takes milliseconds. The estimate of its table
+/// is reused for [`MAX_CACHE_LIFETIME`], unless the rows in its segments change by a hundredth.
+const MIN_STABLE_ROW_COUNT: usize = 4 << 20;
+const MAX_CHANGE_DIVISOR: usize = 100;
+const MAX_CACHE_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_SAMPLED_PARTITION_COUNT: usize = 3;
 
 /// Estimates tables, and keeps recent estimates.
 pub(crate) struct StatisticsCache {
     replication: Arc<Replication>,
-    entries: Mutex<HashMap<TableId, (Instant, Arc<Estimate>)>>,
+    entries: Mutex<HashMap<TableId, Entry>>,
+}
+
+#[derive(Clone)]
+struct Entry {
+    estimate: Arc<Estimate>,
+    column_ids: Arc<[ColumnId]>,
+    creation_time: Instant,
+    /// The rows in the segments of one partition at that time.
+    stored_row_count: usize,
+}
+
+impl Entry {
+    /// `count_stored_rows` returns the present value of [`Self::stored_row_count`].
+    fn is_current(&self, count_stored_rows: impl FnOnce() -> usize) -> bool {
+        let max_change = self.stored_row_count / MAX_CHANGE_DIVISOR;
+        self.creation_time.elapsed() < CACHE_LIFETIME
+            || self.stored_row_count >= MIN_STABLE_ROW_COUNT
+                && count_stored_rows().abs_diff(self.stored_row_count) <= max_change
+    }
 }
 
 impl StatisticsCache {
@@ -57,18 +81,26 @@ impl TableEstimates for StatisticsCache {
     }
 
     fn estimate_table(&self, table: &TableSchema) -> Arc<Estimate> {
-        {
+        let count_stored_rows =
+            || self.sample_segments(table).iter().map(|segment| segment.get_row_count()).sum();
+        let entry = {
             let mut entries = self.entries.lock();
-            entries.retain(|_, (creation_time, _)| creation_time.elapsed() < CACHE_LIFETIME);
-            if let Some((_, estimate)) = entries.get(&table.id)
-                && estimate.columns.len() == table.columns.len()
-            {
-                return estimate.clone();
-            }
+            entries.retain(|_, entry| entry.creation_time.elapsed() < MAX_CACHE_LIFETIME);
+            entries.get(&table.id).cloned()
+        };
+        if let Some(entry) = entry
+            && entry.column_ids.iter().eq(table.columns.iter().map(|column| &column.id))
+            && entry.is_current(count_stored_rows)
+        {
+            return entry.estimate;
         }
+        let (stored_row_count, creation_time) = (count_stored_rows(), Instant::now());
         let estimate = Arc::new(self.read_estimate(table));
         if estimate.row_count >= MIN_CACHED_ROW_COUNT {
-            self.entries.lock().insert(table.id, (Instant::now(), estimate.clone()));
+            let column_ids = table.columns.iter().map(|column| column.id).collect();
+            let entry =
+                Entry { estimate: estimate.clone(), column_ids, creation_time, stored_row_count };
+            self.entries.lock().insert(table.id, entry);
         }
         estimate
     }
@@ -143,6 +175,19 @@ fn extrapolate_distinct_count(sample_distinct_count: f64, sample_size: f64, scal
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn old_estimate_is_reused_only_for_a_large_table_that_has_hardly_changed() {
+        let is_current = |stored_row_count, present_row_count| {
+            let estimate = Arc::new(Estimate { row_count: 1.0, columns: Vec::new() });
+            let creation_time = Instant::now() - 2 * CACHE_LIFETIME;
+            let entry = Entry { estimate, column_ids: [].into(), creation_time, stored_row_count };
+            entry.is_current(|| present_row_count)
+        };
+        assert!(is_current(100_000_000, 100_500_000));
+        assert!(!is_current(100_000_000, 102_000_000) && !is_current(100_000_000, 98_000_000));
+        assert!(!is_current(100_000, 100_000));
+    }
 
     #[test]
     fn distinct_count_of_uniform_column_is_recovered_from_a_sample() {
