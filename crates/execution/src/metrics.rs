@@ -99,6 +99,12 @@ impl QueryMetrics {
 #[derive(Clone, Debug, Default)]
 pub struct MetricsHandle(Arc<Mutex<QueryMetrics>>);
 
+impl From<QueryMetrics> for MetricsHandle {
+    fn from(metrics: QueryMetrics) -> Self {
+        Self(Arc::new(metrics.into()))
+    }
+}
+
 impl MetricsHandle {
     /// Returns the present values.
     pub fn get_metrics(&self) -> QueryMetrics {

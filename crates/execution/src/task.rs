@@ -14,12 +14,10 @@ use crate::exchange::{OutputDescriptor, OutputSummary, StageInput, write_output}
 use crate::metrics::TaskReport;
 use crate::protocol::{TASK_SERVICE, decode_message, encode_message};
 use crate::scheduler::{AttemptFailure, AttemptId};
-use crate::suspicion::probe_node;
 use crate::{Executor, KeySource, QueryId, TaskEnvironment};
 
 /// A stalled task on a node that answers probes is hedged after this time, also by a busy node.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
-const HEDGE_PROBE_TIMEOUT: Duration = Duration::from_millis(120);
 
 /// What all tasks of a stage run.
 #[derive(Clone)]
@@ -135,17 +133,10 @@ pub async fn run_request(executor: Arc<Executor>, request: TaskRequest) -> TaskR
 /// Waits until this node is idle, or `slow_node` is silent. In an overloaded replica set every task is
 /// late, and hedges would only add to the overload.
 async fn delay_hedge(executor: &Executor, slow_node: NodeId) {
-    let wait_for_silence = async {
-        let probe = || probe_node(executor.get_network(), slow_node, None);
-        let start_time = Instant::now();
-        while let Ok(Ok(())) = tokio::time::timeout(HEDGE_PROBE_TIMEOUT, probe()).await {
-            tokio::time::sleep(HEDGE_PROBE_TIMEOUT + start_time.elapsed() / 2).await;
-        }
-    };
     tokio::select! {
         biased;
         () = executor.admission.wait_until_idle() => {}
-        () = wait_for_silence => {}
+        () = executor.wait_until_silent(slow_node) => {}
         () = tokio::time::sleep(MAX_HEDGE_DELAY) => {}
     }
 }

@@ -6,6 +6,7 @@
 //! the needed columns by position, so that the join of a row is an array access by its stored code.
 //! A frequent key is one dictionary entry like any other, and so causes no skew.
 
+mod delegation;
 mod distinct_lists;
 mod grouped_rows;
 mod inline_rows;
@@ -23,6 +24,7 @@ mod split_filter;
 mod task;
 mod wire;
 
+pub use delegation::{DelegatedQuery, delegate_scan, start_delegate_service};
 pub use lookup::{
     count_spilled_blocks, count_uncached_segments, limit_dimension_cache, list_cached_values,
     restore_dimension_cache, save_dimension_cache, start_dimension_cache, start_lookup_service,

@@ -80,7 +80,10 @@ impl FusedScanNode {
     pub fn build_physical_plan(&self, thread_count: usize) -> Result<Arc<dyn ExecutionPlan>> {
         let (specification, schema) =
             (Arc::clone(&self.specification), Arc::clone(self.schema.inner()));
-        Ok(Arc::new(FusedScanExec::new(specification, schema, thread_count)))
+        let mut scan = FusedScanExec::new(specification, schema, thread_count);
+        let key_counts = self.distinct_estimates.iter().map(|&count| count.max(1));
+        scan.group_estimate = key_counts.fold(1, u64::saturating_mul).min(self.row_estimate);
+        Ok(Arc::new(scan))
     }
 
     pub(crate) fn into_plan(self) -> LogicalPlan {

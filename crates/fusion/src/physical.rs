@@ -38,6 +38,8 @@ type BatchSender = mpsc::Sender<SqlResult<RecordBatch>>;
 
 pub(crate) struct FusedScanExec {
     pub specification: Arc<ScanSpecification>,
+    /// The planner's estimate of the groups of all partitions together. It is not encoded.
+    pub group_estimate: u64,
     properties: Arc<PlanProperties>,
     /// The tasks that some, but not all, of their workers have joined. A node can run one plan for
     /// several partitions at once.
@@ -62,7 +64,12 @@ impl FusedScanExec {
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
-        Self { specification, properties: Arc::new(properties), starting_tasks: Mutex::default() }
+        Self {
+            specification,
+            group_estimate: u64::MAX,
+            properties: Arc::new(properties),
+            starting_tasks: Mutex::default(),
+        }
     }
 
     fn join_task(&self, environment: &Arc<TaskEnvironment>) -> SharedTask {

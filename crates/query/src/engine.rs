@@ -7,13 +7,13 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::LogicalPlan;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use rumordb_execution::{
     Executor, ExecutorOptions, ResourceShare, StageGraph, TableOverlay, wrap_stream,
 };
 use rumordb_fusion::{
-    FusionCodec, SharingPolicy, start_dimension_cache, start_lookup_service,
-    start_partial_aggregates, start_scan_sharing,
+    FusionCodec, SharingPolicy, delegate_scan, start_delegate_service, start_dimension_cache,
+    start_lookup_service, start_partial_aggregates, start_scan_sharing,
 };
 use rumordb_replication::{CutCompleteness, ReadDeadline, ReadPlan, Replication};
 use rumordb_sql::{convert_error, run_cancellable};
@@ -102,6 +102,7 @@ impl QueryEngine {
         start_lookup_service(&executor);
         start_dimension_cache(&executor);
         start_partial_aggregates(&executor);
+        start_delegate_service(&executor);
         start_scan_sharing(&executor, SharingPolicy::Adaptive);
         Ok(Arc::new(Self { executor, statistics, plan_cache: PlanCache::new().into(), thresholds }))
     }
@@ -116,7 +117,7 @@ impl QueryEngine {
         request: QueryRequest,
     ) -> SqlResult<QueryOutput> {
         let has_cut = reads_stored_table(&plan);
-        let read_plan = match has_cut {
+        let mut read_plan = match has_cut {
             true => self.choose_read_plan(&request).await?,
             false => {
                 ReadPlan { layout: self.executor.get_network().get_layout(), ..ReadPlan::default() }
@@ -128,11 +129,23 @@ impl QueryEngine {
             _ => plan.clone(),
         };
         let share = request.share;
-        let stages = self.plan_stages(query, request, read_plan.clone()).await?;
-        let (cut, notices) = (has_cut.then(|| read_plan.cut.clone()), read_plan.notices.clone());
-        let (layout, completeness) = (read_plan.layout.clone(), read_plan.completeness);
+        let accepts_later_cut =
+            !request.is_cut_fixed && !request.avoids_own_node && request.uncommitted.is_empty();
+        let mut stages = self.plan_stages(query, request, read_plan.clone()).await?;
         let mut metrics: Vec<_> =
             stages.subqueries.iter().map(|subquery| subquery.1.clone()).collect();
+        if accepts_later_cut
+            && stages.subqueries.is_empty()
+            && !stages.is_deferred
+            && !matches!(plan, LogicalPlan::Explain(_) | LogicalPlan::Analyze(_))
+            && let Some(delegated) =
+                delegate_scan(&self.executor, &stages.graph, &read_plan, share).boxed().await
+        {
+            (stages.graph, read_plan.cut) = (delegated.graph, delegated.cut);
+            metrics.push(delegated.metrics);
+        }
+        let (cut, notices) = (has_cut.then(|| read_plan.cut.clone()), read_plan.notices.clone());
+        let (layout, completeness) = (read_plan.layout.clone(), read_plan.completeness);
         let mut deferred = None;
         let stream = if matches!(plan, LogicalPlan::Explain(_)) {
             build_explanation(&stages, None, &layout)?

@@ -46,7 +46,8 @@ impl Coordinator {
         let batched = batched
             .iter()
             .sorted_by_key(|dispatch| {
-                (get_key(dispatch), slow_nodes.contains(&dispatch.node), ranks.get(&dispatch.node))
+                let slow_rank = slow_nodes.iter().position(|&node| node == dispatch.node);
+                (get_key(dispatch), slow_rank, ranks.get(&dispatch.node))
             })
             .collect_vec();
         batched.chunk_by(|left, right| get_key(left) == get_key(right)).try_for_each(|batch| {
@@ -162,7 +163,8 @@ impl Coordinator {
     /// overtaken relays indicate a busy cluster instead.
     pub(super) fn suspect_overtaken_relays(&self) {
         let relays = self.scheduler.list_overtaken_relays().collect_vec();
-        let is_single_scan = find_single_scan(&self.stages).is_some();
+        let is_single_scan =
+            find_single_scan(&self.stages).is_some() && self.stages[0].encoded_combiner.is_some();
         for &relay in &relays {
             self.executor.suspect_node(relay);
             // A short stage is also overtaken after a single delay, such as a retransmission.

@@ -30,7 +30,7 @@ use self::result::{HeldResult, ResultPart, SharedSentRows};
 use self::sent_rows::SentRows;
 use crate::exchange::{ExchangeKind, OutputSummary, StageInput};
 use crate::metrics::TaskReport;
-use crate::relay::BatchReply;
+use crate::relay::{BatchReply, report_slow_node};
 use crate::scheduler::*;
 use crate::sink::SinkExec;
 use crate::suspicion::probe_node;
@@ -112,10 +112,10 @@ pub fn start_query(
     Ok(ResultStream::new(schema, metrics, receiver, coordination))
 }
 
-/// Returns the encoded fragment of the first of `stages`, if only the last stage follows its combiner.
+/// Returns the encoded fragment of the first of `stages`, if it scans partitions and only the last stage follows.
 fn find_single_scan(stages: &[PreparedStage]) -> Option<&Bytes> {
     let [scan, _] = stages else { return None };
-    scan.encoded_combiner.as_ref().and(scan.encoded_fragment.as_ref())
+    scan.encoded_fragment.as_ref().filter(|_| scan.partitions.len() >= MIN_SHORT_STAGE_TASK_COUNT)
 }
 
 struct Coordinator {
@@ -447,7 +447,13 @@ impl Coordinator {
         history.add_credit(task_count);
         if let Some(fragment) = find_single_scan(&self.stages) {
             let has_task = |node| self.participants.contains_key(&node);
-            history.record_execution(fragment, self.scheduler.get_overtaken_nodes(), has_task);
+            let overtaken_nodes = self.scheduler.get_overtaken_nodes();
+            history.record_execution(fragment, overtaken_nodes, has_task);
+            if !overtaken_nodes.is_empty() {
+                let late_nodes = history.list_late_nodes(fragment, self.stages[0].partitions.len());
+                let new_nodes = late_nodes.intersection(overtaken_nodes);
+                new_nodes.for_each(|&node| report_slow_node(&self.executor, node));
+            }
         }
     }
 

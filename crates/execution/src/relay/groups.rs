@@ -58,7 +58,7 @@ async fn probe_peers(network: Arc<Network>, slow_nodes: Vec<NodeId>) {
     }
     let get_region = |node| layout.get_node(node).map(|node| &node.region);
     let peers = list_groups(&layout, network.get_node_id()).into_iter().flat_map(|mut group| {
-        group.sort_by_key(|node| slow_nodes.contains(node));
+        group.sort_by_key(|node| slow_nodes.iter().position(|other| other == node));
         let is_near = get_region(group[0]) == get_region(network.get_node_id());
         group.into_iter().take(if is_near { usize::MAX } else { 1 })
     });

@@ -160,7 +160,9 @@ impl ViewProgram {
         definition: &Definition,
         schema: &SchemaRef,
     ) -> SqlResult<Vec<RecordBatch>> {
-        let key_count = schema.fields().len() - self.outputs.len();
+        let key_count = schema.fields().len() - definition.argument_functions.len();
+        let counts = definition.counted_sums.iter().flat_map(|&index| self.outputs[index].1);
+        let outputs = self.outputs.iter().copied().chain(counts.map(|count| (count, None)));
         for (index, predicate) in &definition.group_filters {
             batches = self.filter_groups(batches, *index, predicate)?;
         }
@@ -170,9 +172,12 @@ impl ViewProgram {
         let convert_piece = |groups: Groups| {
             let keys = self.keys.iter().zip(&groups.keys);
             let keys = keys.map(|(key, values)| key.encoding.decode_vector(&values.values));
-            let outputs =
-                izip!(&self.outputs, &definition.argument_functions, &schema.fields()[key_count..]);
-            let results = outputs.map(|(&(result, count), function, field)| {
+            let outputs = izip!(
+                outputs.clone(),
+                &definition.argument_functions,
+                &schema.fields()[key_count..]
+            );
+            let results = outputs.map(|((result, count), function, field)| {
                 let values = &groups.results[result];
                 let Some(counts) = count.map(|count| &groups.results[count]) else {
                     return values.to_array(field.data_type());

@@ -20,7 +20,7 @@ use rumordb_sql::{build_date_trunc, convert_error};
 use rumordb_types::array::build_array;
 use rumordb_types::{ColumnId, Distribution, SqlResult, TableSchema};
 
-use super::linear_sum::{LinearFunction, simplify_null_tests};
+use super::linear_sum::LinearFunction;
 use crate::scan::plan_expression;
 use crate::sink::find_or_append;
 use crate::specification::{
@@ -43,12 +43,15 @@ pub(super) enum Lifting {
 
 /// A view, and what turns its groups into those of one scan.
 pub(super) struct Definition {
-    /// Its first keys are those of the scan, and it has one aggregate for each of the scan's.
+    /// Its first keys are those of the scan, and it has the scan's aggregates except `counted_sums`.
     pub view: ScanSpecification,
     /// The index of a key, and the condition on it.
     pub group_filters: Vec<(usize, Predicate)>,
     /// For each aggregate, the scan's argument as a function of the view's.
     pub argument_functions: Vec<LinearFunction>,
+    /// For each of the scan's last aggregates that counts the argument of a sum, the index of that sum.
+    /// The view keeps that count anyway, so one view serves a scan with and without them.
+    pub counted_sums: Vec<usize>,
     /// The ranges of stored columns within which a segment must lie.
     bound_filters: Vec<(ColumnId, Predicate)>,
 }
@@ -77,18 +80,20 @@ impl Definition {
         let schema = scan.build_input_schema().ok()?;
         let mut view = ScanSpecification { steps: Vec::new(), ..scan.clone() };
         let Reduction::Aggregates(aggregates) = &mut view.reduction else { return None };
-        let split_argument = |aggregate: &mut Aggregate| {
-            if aggregate.function.get_merge_function() != AggregateFunction::Sum {
-                return LinearFunction::IDENTITY;
-            }
-            let (operand, function) =
-                LinearFunction::split_argument(&aggregate.argument.0, &schema);
-            aggregate.argument = Expression(simplify_null_tests(operand.clone(), &schema));
-            function
-        };
-        let argument_functions = aggregates.iter_mut().map(split_argument).collect();
+        let remove_literals = |aggregate| LinearFunction::remove_literals(aggregate, &schema);
+        let argument_functions = aggregates.iter_mut().map(remove_literals).collect();
+        let mut counted_sums = Vec::new();
+        while let Some(Aggregate { function: AggregateFunction::Count, argument }) =
+            aggregates.last()
+            && let Some(index) = (aggregates.iter())
+                .position(|sum| sum.function == AggregateFunction::Sum && sum.argument == *argument)
+        {
+            counted_sums.insert(0, index);
+            aggregates.pop();
+        }
+        let (group_filters, bound_filters) = Default::default();
         let mut definition =
-            Self { view, argument_functions, group_filters: Vec::new(), bound_filters: Vec::new() };
+            Self { view, argument_functions, counted_sums, group_filters, bound_filters };
         for step in &scan.steps {
             match step {
                 Step::Filter(filter) => definition.add_filter(filter, &schema, lifting),

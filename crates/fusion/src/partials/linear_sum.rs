@@ -8,10 +8,13 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use rumordb_kernels::{
-    ArithmeticOperator, Bounds, IntegerVector, apply_arithmetic, get_type_bounds, get_type_scale,
+    AggregateFunction, ArithmeticOperator, Bounds, IntegerVector, apply_arithmetic,
+    get_type_bounds, get_type_scale,
 };
 use rumordb_sql::match_arithmetic;
 use rumordb_types::{SqlError, SqlResult, SqlState};
+
+use crate::specification::{Aggregate, Expression};
 
 /// The function `factor * value + offset` of an unscaled integer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +39,22 @@ impl LinearFunction {
             (argument, outer) = (operand, composed);
         }
         (argument, outer)
+    }
+
+    /// Removes the literal terms and factors from the argument of `aggregate` if that is a sum or a count,
+    /// and returns the old argument as a function of the new one.
+    pub fn remove_literals(aggregate: &mut Aggregate, schema: &DFSchema) -> Self {
+        if aggregate.function.get_merge_function() != AggregateFunction::Sum {
+            return Self::IDENTITY;
+        }
+        let (operand, function) = Self::split_argument(&aggregate.argument.0, schema);
+        aggregate.argument = Expression(simplify_null_tests(operand.clone(), schema));
+        function
+    }
+
+    /// Returns whether [`Self::apply_to_sums`] reads its counts.
+    pub fn has_offset(self) -> bool {
+        self.offset != 0
     }
 
     /// Returns the sums of this function of some values, given their `sums` and `counts`.

@@ -29,6 +29,7 @@ mod discards;
 mod known_rows;
 mod linear_sum;
 mod maintenance;
+mod merged_scan;
 mod partial;
 mod reader;
 mod slope_collector;
@@ -43,6 +44,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use datafusion::physical_plan::ExecutionPlan;
+pub(crate) use merged_scan::MergedScan;
 pub(crate) use reader::{maintain_view, read_partial_aggregates};
 use rumordb_execution::Executor;
 use rumordb_types::{SqlResult, TableId};

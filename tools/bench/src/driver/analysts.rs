@@ -19,7 +19,7 @@ use super::{DriverArguments, Run, Schedule};
 
 /// Queries are dealt to this many connections, so that a slow one delays no other.
 const ANALYST_COUNT: u16 = 24;
-/// With the dashboard mix, there is a connection for each query that is due within this time.
+/// At high rates, there is a connection for each query that is due within this time.
 const DASHBOARD_INTERVAL_SECONDS: f64 = 0.25;
 const MAX_DASHBOARD_COUNT: u16 = 1400;
 
@@ -67,9 +67,8 @@ impl Analysts {
         let mix = kinds.map(|kinds| DashboardMix::new(&run.dataset, kinds)).transpose()?;
         let analyst_count = match run.arguments.queries_per_second {
             ..=0.0 => 0,
-            rate if mix.is_some() => ((rate * DASHBOARD_INTERVAL_SECONDS) as u16)
+            rate => ((rate * DASHBOARD_INTERVAL_SECONDS) as u16)
                 .clamp(ANALYST_COUNT, MAX_DASHBOARD_COUNT),
-            _ => ANALYST_COUNT,
         };
         let connections = (0..analyst_count).map(|index| {
             let address = run.choose_source_address(ClientKind::Analyst, index);

@@ -1,0 +1,98 @@
+"""Concurrent aggregations that share one execution: their answers, their cuts and their work."""
+
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import pytest
+from support.cluster import fetch_rows, fetch_value, pause_node, wait_until
+from support.connections import connect_with_token
+
+NODE_COUNT, SALE_COUNT = 9, 120_000
+REGION_INDEXES = (0, 3, 6)
+JOIN = "sales s JOIN items i USING (item_id)"
+# Each has one parameter, which only changes the literal terms and factors of its sums.
+QUERIES = [
+    f"SELECT i.category, sum(s.quantity * i.price - {{0}}), count(*) FROM {JOIN} GROUP BY 1",
+    f"SELECT s.store_id, avg({{0}} * i.price + 1), min(s.quantity), max(i.price) FROM {JOIN} GROUP BY 1",
+    f"SELECT sum({{0}} - i.price), sum(s.quantity * {{0}}), count(i.price + {{0}}) FROM {JOIN}",
+    f"SELECT count(*), sum(i.price + {{0}}) FROM {JOIN} WHERE s.quantity * i.price < 0",
+    f"SELECT i.category, s.store_id, sum(i.price + {{0}}) FROM {JOIN} GROUP BY ROLLUP (1, 2) HAVING count(*) > 9",
+    f"SELECT s.quantity, sum(s.quantity * i.price - {{0}}), max(i.category) FROM {JOIN} GROUP BY 1",
+]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(node_count=NODE_COUNT)
+    cluster.run_statements(
+        "CREATE TABLE sales (sale_id bigint PRIMARY KEY, item_id bigint, store_id int, quantity int)",
+        "CREATE TABLE items (item_id bigint PRIMARY KEY, category text, price numeric(10, 2))",
+        "INSERT INTO items SELECT n, 'category ' || nullif(n % 9, 0), nullif(n % 100, 0) FROM generate_series(1, 500) n",
+        f"INSERT INTO sales SELECT n, n * 7919 % 520, nullif(n % 11, 0), nullif(n % 7, 0) FROM generate_series(1, {SALE_COUNT}) n",
+        "CALL rumordb.wait_until_visible()",
+    )
+    return cluster
+
+
+def compare_with_scan(connection, query):
+    """Assert that `query` has the answer of a scan at its cut, and return the number of nodes that worked for it."""
+    with connection.transaction():
+        connection.execute("SET LOCAL rumordb.partial_aggregates = always")
+        rows = sorted(fetch_rows(connection, query), key=repr)
+        node_count = fetch_value(
+            connection, "SELECT count(*) FROM system.last_query WHERE cpu_seconds > 0"
+        )
+        connection.execute("SET LOCAL rumordb.partial_aggregates = off")
+        assert rows == sorted(fetch_rows(connection, query), key=repr), query
+    return node_count
+
+
+@pytest.mark.parametrize("has_writes", [False, True], ids=["idle", "writes"])
+def test_concurrent_queries_share_executions_and_equal_a_scan_at_their_cuts(cluster, has_writes):
+    connections = [connect_with_token(cluster, index) for index in REGION_INDEXES * 3]
+    writer, sequence = connect_with_token(cluster, 1), itertools.count(1)
+    barrier = threading.Barrier(len(connections), timeout=60)
+
+    def run_query(connection, query):
+        barrier.wait()
+        return compare_with_scan(connection, query.format(Decimal(next(sequence) % 89 + 10) / 10))
+
+    def run_round(query):
+        node_counts = pool.map(run_query, connections, itertools.repeat(query))
+        for number in itertools.islice(sequence, 3 if has_writes else 0):
+            writer.execute(f"UPDATE items SET price = {number} WHERE item_id = {number % 500}")
+            writer.execute(f"INSERT INTO sales VALUES ({SALE_COUNT + number}, 1, 1, 1)")
+        return min(node_counts) == 1
+
+    with ThreadPoolExecutor(len(connections)) as pool:
+        for query in QUERIES:
+            wait_until(
+                lambda query=query: run_round(query),
+                timeout_seconds=120,
+                description=f"only its coordinator works for one of: {query}",
+            )
+
+
+def test_repeated_query_reads_the_writes_of_its_session(cluster):
+    connection = connect_with_token(cluster, 0)
+    query = f"SELECT sum(s.quantity * i.price - 0.5) FROM {JOIN}"
+    expected = fetch_value(connection, query)
+    for number in range(1, 20):
+        connection.execute(f"INSERT INTO sales VALUES ({SALE_COUNT + number}, 1, 1, 1)")
+        expected += Decimal("0.5")
+        assert [fetch_value(connection, query) for _ in range(3)] == [expected] * 3
+
+
+def test_repeated_query_survives_the_pause_and_the_loss_of_each_possible_delegate(cluster):
+    query = QUERIES[0].format("0.5")
+    connections = {index: connect_with_token(cluster, index) for index in REGION_INDEXES}
+    for connection in connections.values():
+        expected = sorted(fetch_rows(connection, query), key=repr)
+    for index, next_index in zip(REGION_INDEXES, (3, 6, 0), strict=True):
+        with pause_node(cluster, index):
+            assert sorted(fetch_rows(connections[next_index], query), key=repr) == expected
+    for index in REGION_INDEXES[:2]:
+        cluster.kill_nodes(index)
+        assert sorted(fetch_rows(connections[REGION_INDEXES[2]], query), key=repr) == expected
