@@ -12,14 +12,15 @@ from support.connections import connect_with_token
 NODE_COUNT, SALE_COUNT = 9, 120_000
 REGION_INDEXES = (0, 3, 6)
 JOIN = "sales s JOIN items i USING (item_id)"
+AMOUNT = "s.quantity * i.price"
 # Each has one parameter, which only changes the literal terms and factors of its sums.
 QUERIES = [
-    f"SELECT i.category, sum(s.quantity * i.price - {{0}}), count(*) FROM {JOIN} GROUP BY 1",
-    f"SELECT s.store_id, avg({{0}} * i.price + 1), min(s.quantity), max(i.price) FROM {JOIN} GROUP BY 1",
-    f"SELECT sum({{0}} - i.price), sum(s.quantity * {{0}}), count(i.price + {{0}}) FROM {JOIN}",
-    f"SELECT count(*), sum(i.price + {{0}}) FROM {JOIN} WHERE s.quantity * i.price < 0",
-    f"SELECT i.category, s.store_id, sum(i.price + {{0}}) FROM {JOIN} GROUP BY ROLLUP (1, 2) HAVING count(*) > 9",
-    f"SELECT s.quantity, sum(s.quantity * i.price - {{0}}), max(i.category) FROM {JOIN} GROUP BY 1",
+    f"SELECT i.category, sum({AMOUNT} - {{0}}), count(*) FROM {JOIN} GROUP BY 1",
+    f"SELECT s.store_id, avg({AMOUNT} * {{0}} + 1), min(s.quantity), max(i.price) FROM {JOIN} GROUP BY 1",
+    f"SELECT sum({{0}} - {AMOUNT}), sum(s.quantity * {{0}}), count({AMOUNT} + {{0}}) FROM {JOIN}",
+    f"SELECT count(*), sum({AMOUNT} + {{0}}) FROM {JOIN} WHERE {AMOUNT} < 0",
+    f"SELECT i.category, s.store_id, sum({AMOUNT} + {{0}}) FROM {JOIN} GROUP BY ROLLUP (1, 2) HAVING count(*) > 9",
+    f"SELECT s.quantity, sum({AMOUNT} - {{0}}), max(i.category) FROM {JOIN} GROUP BY 1",
 ]
 
 
