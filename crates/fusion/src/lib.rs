@@ -26,8 +26,9 @@ mod wire;
 
 pub use delegation::{DelegatedQuery, delegate_scan, start_delegate_service};
 pub use lookup::{
-    count_spilled_blocks, count_uncached_segments, limit_dimension_cache, list_cached_values,
-    restore_dimension_cache, save_dimension_cache, start_dimension_cache, start_lookup_service,
+    count_dimension_requests, count_spilled_blocks, count_uncached_segments, limit_dimension_cache,
+    list_cached_values, restore_dimension_cache, save_dimension_cache, start_dimension_cache,
+    start_lookup_service,
 };
 pub use node::FusedScanNode;
 pub use partials::{

@@ -159,6 +159,12 @@ impl Collector for NodeCollector {
             ],
             discards.map(|(reason, count)| (reason.to_owned(), ConstCounter::new(count))),
         )?;
+        let requests = rumordb_query::count_dimension_requests(&self.0).into_iter();
+        encode_family(
+            &mut encoder,
+            ["dimension_requests", "Requests of tasks for changed or new dimension rows", "source"],
+            requests.map(|(source, count)| (source.to_owned(), ConstCounter::new(count))),
+        )?;
         let help = "Panics after which a background task of queries was restarted";
         ConstCounter::new(self.0.count_background_panics()).encode(encoder.encode_descriptor(
             "background_panics",

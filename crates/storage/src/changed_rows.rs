@@ -19,14 +19,17 @@ use rumordb_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Storage;
-use crate::operation::Row;
-use crate::replica::Replica;
+use crate::operation::{Key, Row};
+use crate::replica::{Replica, Table};
 use crate::row_cache::{RowRequest, RowSource};
 
 /// A few keys can have many recent operations, so this many are read for each permitted key.
 const MAX_OPERATIONS_PER_KEY: usize = 16;
 /// An alternative row costs a read of its own, so more changed keys than this get none.
 const MAX_ALTERNATIVE_COUNT: usize = 256;
+
+/// The commit of each operation of some keys.
+pub(crate) type KeyCommits = BTreeMap<Key, Vec<(HybridTimestamp, CommitId)>>;
 
 /// The cuts that cover `floor` and that `ceiling` covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,6 +112,13 @@ impl CutRange {
         self.ceiling.join(cut);
     }
 
+    /// Returns the range of the cuts that are also in `other`.
+    pub fn intersect_range(mut self, other: Self) -> Self {
+        self.floor.join(&other.floor);
+        self.ceiling.meet(&other.ceiling);
+        self
+    }
+
     /// Returns whether every cut of `other` is in this range.
     pub fn contains_range(&self, other: &Self) -> bool {
         other.floor.covers(&self.floor) && self.ceiling.covers(&other.ceiling)
@@ -127,7 +137,7 @@ impl Replica {
     }
 
     /// Returns `None` if the rows of the table depend on more than the operations of their keys.
-    fn find_row_source(&self, schema: &TableSchema) -> Option<RowSource> {
+    pub(crate) fn find_row_source(&self, schema: &TableSchema) -> Option<RowSource> {
         let is_cacheable = self.list_expiries(schema.id, &self.vector).is_empty()
             && self.erasures.list_unfinished_commits(&self.vector).next().is_none();
         is_cacheable.then(|| RowSource {
@@ -136,6 +146,32 @@ impl Replica {
             erasure_count: self.erasures.list_commits(&self.vector).count(),
         })
     }
+}
+
+/// Returns the keys of `table` that have commits outside `floor`, unless they exceed `max_key_count`.
+pub(crate) fn list_key_commits(
+    table: &Table,
+    floor: &VersionVector,
+    max_key_count: usize,
+) -> SqlResult<Option<KeyCommits>> {
+    let (mut keys, mut operation_count) = (KeyCommits::new(), 0);
+    for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
+        let row_indices = segment.commits.find_rows_outside(floor)?;
+        operation_count += row_indices.len() as usize;
+        if operation_count > max_key_count * MAX_OPERATIONS_PER_KEY {
+            return Ok(None);
+        } else if !row_indices.is_empty() {
+            let row_indices = row_indices.iter().collect_vec();
+            let provenances = segment.commits.read_provenances(&row_indices)?;
+            for (key, provenance) in
+                segment.read_keys(&row_indices)?.into_iter().zip_eq(provenances)
+            {
+                let CommitHeader { timestamp, id, .. } = provenance.commit;
+                keys.entry(key).or_default().push((timestamp, id));
+            }
+        }
+    }
+    Ok((keys.len() <= max_key_count).then_some(keys))
 }
 
 /// Returns the oldest of the `commits` of a key that `cut` lacks, or else the newest. A cut must be able
@@ -177,26 +213,10 @@ impl Storage {
         if replica.has_expiry_changes(schema.id, &range) {
             return Ok(None);
         }
-        let (mut keys, mut operation_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for segment in table.segments.iter().filter(|segment| segment.has_operations()) {
-            let row_indices = segment.commits.find_rows_outside(&range.floor)?;
-            operation_count += row_indices.len() as usize;
-            if operation_count > max_key_count * MAX_OPERATIONS_PER_KEY {
-                return Ok(None);
-            } else if !row_indices.is_empty() {
-                let row_indices = row_indices.iter().collect_vec();
-                let provenances = segment.commits.read_provenances(&row_indices)?;
-                for (key, provenance) in
-                    segment.read_keys(&row_indices)?.into_iter().zip_eq(provenances)
-                {
-                    let CommitHeader { timestamp, id, .. } = provenance.commit;
-                    keys.entry(key).or_default().push((timestamp, id));
-                }
-            }
-        }
-        if keys.len() > max_key_count {
+        let Some(keys) = list_key_commits(&table, &range.floor, max_key_count)? else {
             return Ok(None);
-        } else if keys.is_empty() {
+        };
+        if keys.is_empty() {
             return Ok(Some(ChangedRows { range, rows: Vec::new(), bounds, alternatives }));
         }
         let mut requests = (keys.iter())
@@ -228,7 +248,7 @@ impl Storage {
     }
 
     /// Answers `requests`, which have the commits outside the floor of `range`, at `cut`.
-    fn read_cached_rows(
+    pub(crate) fn read_cached_rows(
         &self,
         source: RowSource,
         requests: &[RowRequest],

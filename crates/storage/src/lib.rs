@@ -37,6 +37,7 @@ mod files;
 mod fuzz_tests;
 mod hidden_writes;
 mod ingest;
+mod key_histories;
 mod keys;
 mod late_writes;
 mod log;
@@ -82,6 +83,7 @@ pub use conflicts::{
 pub use digest::ReplicaSummary;
 pub use erasure::build_erasure;
 pub use expiry::{ExpiryRound, ExpirySummary, TimeProbe, TimeReport, UnpurgedExpiries};
+pub use key_histories::{KeyHistories, KeyHistory};
 pub use late_writes::NameUse;
 pub use parallel::map_on_threads;
 pub use partitions::split_blocks;

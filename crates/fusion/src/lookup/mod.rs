@@ -27,8 +27,8 @@ pub(crate) use cache::{
     MISSING_LABEL_STATE, RefreshCut, RowReader,
 };
 pub use cache::{
-    count_spilled_blocks, count_uncached_segments, limit_dimension_cache, list_cached_values,
-    restore_dimension_cache, save_dimension_cache, start_dimension_cache,
+    count_dimension_requests, count_spilled_blocks, count_uncached_segments, limit_dimension_cache,
+    list_cached_values, restore_dimension_cache, save_dimension_cache, start_dimension_cache,
 };
 pub(crate) use client::LookupClient;
 pub use service::start_lookup_service;

@@ -26,10 +26,10 @@ use rumordb_execution::{
 };
 use rumordb_fusion::{
     FusedScanNode, FusionCodec, FusionOptions, PartialAggregates, PartialSummary, PlanningContext,
-    SharingPolicy, count_partial_aggregates, count_spilled_blocks, count_uncached_segments,
-    fuse_plan, limit_dimension_cache, list_cached_values, list_view_values, start_dimension_cache,
-    start_lookup_service, start_partial_aggregates, start_scan_sharing,
-    summarize_partial_aggregates,
+    SharingPolicy, count_dimension_requests, count_partial_aggregates, count_spilled_blocks,
+    count_uncached_segments, fuse_plan, limit_dimension_cache, list_cached_values,
+    list_view_values, start_dimension_cache, start_lookup_service, start_partial_aggregates,
+    start_scan_sharing, summarize_partial_aggregates,
 };
 use rumordb_replication::ReadPlan;
 use rumordb_replication::testing::TestCluster;
@@ -180,6 +180,12 @@ impl Fixture {
         let sizes =
             self.executors.iter().map(|executor| limit_dimension_cache(executor, size_limit));
         sizes.max().unwrap()
+    }
+
+    /// Returns the number of requests for rows of dimensions that `source` has answered.
+    pub fn count_dimension_requests(&self, source: &str) -> u64 {
+        let counts = self.executors.iter().flat_map(|executor| count_dimension_requests(executor));
+        counts.filter(|(label, _)| *label == source).map(|(_, count)| count).sum()
     }
 
     pub fn count_spilled_blocks(&self) -> usize {

@@ -132,6 +132,49 @@ async fn partial_aggregates_are_exact_at_every_cut_of_a_random_history() {
     check_random_history(3, 16, None).await;
 }
 
+/// Two nodes change the same prices concurrently, and sell items that no block has. Each combination of their
+/// commits is a cut. A busy machine can delay a refresh, so the test repeats until it has delivered all of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_at_new_and_concurrent_cuts_make_no_call_for_changed_rows() {
+    let mut fixture = start_fixture(6).await;
+    let mut random = StdRng::seed_from_u64(3);
+    compare_with_scan(&fixture, MAIN_QUERY).await;
+    for round in 0.. {
+        assert!(round < 20, "expected a round whose queries make no call");
+        let mut histories = vec![vec![fixture.runner.read_plan.cut.clone()]; 2];
+        for (node_index, cuts) in histories.iter_mut().enumerate() {
+            let price = Value::Decimal(random.random_range(0..999));
+            let updates = [0, 7].map(|rank| build_update(build_item_id(rank), 2, price.clone()));
+            let mut mutations = generate_mutations(&fixture, &mut random);
+            mutations[0] = build_mutation(&fixture, "items", updates.into());
+            mutations.truncate(2);
+            cuts.push(fixture.cluster.commit_after(node_index, cuts[0].clone(), mutations).await);
+        }
+        let join_cuts = |(one, other): (&Cut, &Cut)| {
+            let mut cut = one.clone();
+            cut.join(other);
+            cut
+        };
+        let cuts =
+            histories[0].iter().cartesian_product(&histories[1]).map(join_cuts).collect_vec();
+        tokio::time::sleep(Duration::from_secs(1 + round / 4)).await;
+        let count_requests = |fixture: &Fixture| {
+            ["history", "shared_call", "owners"]
+                .map(|source| fixture.count_dimension_requests(source))
+        };
+        let start_counts = count_requests(&fixture);
+        for index in [1, 2, 0, 3] {
+            fixture.runner.read_plan.cut = cuts[index].clone();
+            compare_with_scan(&fixture, MAIN_QUERY).await;
+        }
+        let counts = count_requests(&fixture);
+        if counts[0] > start_counts[0] && counts[1..] == start_counts[1..] {
+            break;
+        }
+    }
+    fixture.cluster.shutdown().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn merged_partial_aggregates_are_exact_at_every_cut_of_a_random_history() {
     check_random_history(3, 12, Some(SMALL_SEGMENT_ROW_COUNT)).await;

@@ -247,6 +247,7 @@ impl History {
             let found_rows = node.storage.read_rows(partition.id, schema, &keys, &cut).unwrap();
             assert_eq!(found_rows, expected_rows.collect_vec());
             check_changed_rows(&node.storage, partition.id, schema, &cut);
+            check_key_histories(&node.storage, partition.id, schema, &cut);
         }
     }
 }
@@ -285,6 +286,42 @@ fn check_changed_rows(
                 }
             }
             assert_eq!(rows, storage.read_rows(partition, schema, &keys, &other_cut).unwrap());
+        }
+    }
+}
+
+/// Merges the histories above two floors, raises their floor, and compares them with lookups at random cuts.
+fn check_key_histories(
+    storage: &Storage,
+    partition: PartitionId,
+    schema: &TableSchema,
+    cut: &VersionVector,
+) {
+    let held = storage.get_vector(partition);
+    let random = &mut StdRng::seed_from_u64(cut.iter().map(|(_, sequence)| sequence).sum());
+    let floors = [choose_cut(cut, random), cut.clone()];
+    let mut histories = std::collections::BTreeMap::<_, KeyHistory>::new();
+    for floor in &floors {
+        // A key can have too many versions.
+        let Some(read) = storage.read_histories(partition, schema, floor, 10_000).unwrap() else {
+            return;
+        };
+        for (key, history) in read.keys {
+            histories.entry(key).or_default().merge_history(&floors[0], history, floor);
+        }
+    }
+    let keys = histories.keys().cloned().collect_vec();
+    for floor in &floors {
+        histories.values_mut().for_each(|history| history.raise_floor(floor));
+        let mut other_cut = choose_cut(&held, random);
+        other_cut.join(floor);
+        for cut in [floor, &other_cut] {
+            let rows = storage.read_rows(partition, schema, &keys, cut).unwrap();
+            for (history, expected) in histories.values().zip(rows) {
+                let row = history.find_row(cut);
+                assert!(row.is_some() || cut != floor, "expected the row at the floor");
+                assert!(row.is_none_or(|row| *row == expected), "{row:?} is not {expected:?}");
+            }
         }
     }
 }

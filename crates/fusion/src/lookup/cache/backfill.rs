@@ -7,14 +7,15 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rumordb_execution::Executor;
 use rumordb_storage::CutRange;
 use rumordb_types::SqlResult;
 
 use super::assembly::{Assembly, fetch_by_scan};
 use super::block::CachedColumn;
 use super::bulk_changes::update_stale_blocks;
-use super::gather::RowCaller;
-use super::protocol::RowResponse;
+use super::history_relay::create_caller;
+use super::protocol::RowRequest;
 use super::refresh::Inventory;
 use super::state::{CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes};
 
@@ -28,13 +29,22 @@ const WIDEST_VALUE_FACTOR: usize = 2;
 /// A step also builds all blocks of up to this many keys.
 const MAX_SMALL_KEY_COUNT: usize = 65_536;
 
-/// Builds some missing blocks of `dimension` at the cut of `response`, which has its `columns`.
+/// Builds some missing blocks of `dimension` with `columns`, at a recent cut.
 pub(super) async fn run_backfill_step(
     dimension: &CachedDimension,
     columns: &[Arc<CachedColumn>],
-    response: &RowResponse,
-    caller: &RowCaller,
+    executor: &Arc<Executor>,
 ) -> SqlResult<()> {
+    // The nodes whose steps coincide get one cut and one query from their relay, and so share the owners' scans.
+    let mut caller = create_caller(Arc::clone(executor)).await?;
+    let mut request =
+        RowRequest { cut: caller.read_plan.cut.clone(), label: None, tables: Vec::new() };
+    let choice = caller.gather_through_relay(&request, None).await?;
+    (caller.query, caller.read_plan.cut) = (choice.query.unwrap_or(caller.query), choice.cut);
+    let (caller, cut) = (&caller, &caller.read_plan.cut);
+    if !columns.iter().all(|column| column.accepts_cut(&cut.vector)) {
+        return Ok(());
+    }
     let cache = caller.executor.get_node_state::<DimensionCache>();
     for only_used in [true, false] {
         // A query that needs these blocks waits for them, instead of building them anew.
@@ -48,8 +58,11 @@ pub(super) async fn run_backfill_step(
     }
     let Inventory { contents, mut missing, spilled, obsolete_blocks } =
         Inventory::take_inventory(dimension, columns, &caller.executor)?;
-    let label = contents.label.clone().unwrap_or_else(|| CutRange::from_cut(&response.cut.vector));
-    let Some(changes) = extract_changes(response, dimension.schema.id, &label, columns)? else {
+    let label = contents.label.clone().unwrap_or_else(|| CutRange::from_cut(&cut.vector));
+    request.cut.clone_from(cut);
+    request.extend_request(Some(&label), &[dimension.build_request(columns, &[])]);
+    let response = caller.read_changes(request).await?;
+    let Some(changes) = extract_changes(&response, dimension.schema.id, &label, columns)? else {
         return Ok(());
     };
     for source in choose_unspilled_blocks(&cache, dimension, &contents, spilled) {
@@ -95,7 +108,7 @@ pub(super) async fn run_backfill_step(
     blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(&changes))?;
     // If the blocks were discarded meanwhile, a cut before the cause would have them discarded again.
     if dimension.copy_contents().generation == generation {
-        dimension.insert_blocks(&blocks, &response.cut.vector);
+        dimension.insert_blocks(&blocks, &cut.vector);
         cache.evict_blocks();
     }
     Ok(())

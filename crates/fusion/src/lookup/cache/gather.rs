@@ -7,19 +7,21 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use itertools::Itertools;
 use rumordb_execution::{Executor, QueryId, TaskEnvironment};
 use rumordb_kernels::{IntegerVector, find_slice, get_type_bounds};
-use rumordb_network::TrafficClass;
+use rumordb_network::{ServiceId, TrafficClass};
 use rumordb_replication::ReadPlan;
 use rumordb_storage::{CutRange, SequenceBounds, Storage};
 use rumordb_types::array::{build_array, read_value};
 use rumordb_types::hash::{hash_bytes, hash_integer, invert_integer_hash};
+use rumordb_types::layout::REPLICA_COUNT;
 use rumordb_types::{
-    ColumnType, HashRange, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
-    VersionVector,
+    ColumnType, HashRange, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema,
+    Value, VersionVector,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -62,6 +64,47 @@ pub(super) struct RowCaller {
     pub environment: Option<Arc<TaskEnvironment>>,
 }
 
+/// What the owners answer to a [`RowRequest`] of one service.
+pub(super) trait OwnerResponse: Sized + Send + 'static {
+    const SERVICE: ServiceId;
+
+    /// Answers `request` for one of `partition_count` partitions, whose replica holds its cut.
+    fn read_partition(
+        storage: &Storage,
+        request: &RowRequest,
+        partition: &(PartitionId, HashRange),
+        partition_count: usize,
+    ) -> SqlResult<Self>;
+
+    /// Combines the `responses` of disjoint sets of partitions to `request`.
+    fn merge_responses(request: &RowRequest, responses: Vec<Self>) -> Self;
+
+    fn decode_reply(reply: &Bytes, executor: &Executor, request: &RowRequest) -> SqlResult<Self>;
+}
+
+impl OwnerResponse for RowResponse {
+    const SERVICE: ServiceId = ROW_SERVICE;
+
+    fn read_partition(
+        storage: &Storage,
+        request: &RowRequest,
+        partition: &(PartitionId, HashRange),
+        partition_count: usize,
+    ) -> SqlResult<Self> {
+        let max_row_count =
+            (MAX_CHANGED_ROW_COUNT / partition_count).max(MIN_CHANGED_ROW_LIMIT_PER_PARTITION);
+        read_partition(storage, request, partition, max_row_count)
+    }
+
+    fn merge_responses(request: &RowRequest, responses: Vec<Self>) -> Self {
+        Self::merge_rows(request, responses)
+    }
+
+    fn decode_reply(reply: &Bytes, executor: &Executor, request: &RowRequest) -> SqlResult<Self> {
+        decode_message::<SqlResult<EncodedResponse>>(reply)??.decode_response(executor, request)
+    }
+}
+
 /// Sends one request to other nodes.
 #[derive(Clone, Copy)]
 pub(super) struct RequestSender<'a> {
@@ -73,6 +116,11 @@ pub(super) struct RequestSender<'a> {
 impl RowCaller {
     /// Asks the owners of all partitions that `request` concerns.
     pub async fn gather_rows(&self, request: &RowRequest) -> SqlResult<RowResponse> {
+        self.gather_responses(request).await
+    }
+
+    /// Does the same for any service.
+    pub async fn gather_responses<R: OwnerResponse>(&self, request: &RowRequest) -> SqlResult<R> {
         let (sender, groups) = (self.build_sender(request), self.group_partitions(request));
         if groups.len() <= 2 * MAX_DIRECT_OWNER_COUNT || request.label.is_none() {
             return sender.call_owners(&groups).await;
@@ -80,7 +128,7 @@ impl RowCaller {
         let calls = groups
             .chunks(groups.len().isqrt())
             .map(|groups| sender.call_collector(groups, self.query));
-        Ok(RowResponse::merge_responses(request, try_join_all(calls.collect_vec()).await?))
+        Ok(R::merge_responses(request, try_join_all(calls.collect_vec()).await?))
     }
 
     /// Does what [`Self::gather_rows`] does, through a relay of `query` or else of refreshes if the
@@ -90,21 +138,29 @@ impl RowCaller {
         request: &RowRequest,
         query: Option<QueryId>,
     ) -> SqlResult<RowResponse> {
-        let partitions = &self.read_plan.layout.partitions;
-        if self.read_plan.layout.nodes.len()
-            <= MAX_DIRECT_OWNER_COUNT * rumordb_types::layout::REPLICA_COUNT
-        {
+        if !uses_relays(&self.read_plan.layout) {
             return self.gather_rows(request).await;
         }
-        let first_index = query.map_or_else(|| self.hash_region(), |query| query.random_bits);
-        let first_index = first_index as usize % partitions.len();
+        let seed = query.map_or_else(|| self.hash_region(), |query| query.random_bits);
+        let role = query.map_or(Role::RefreshRelay, Role::QueryRelay);
+        let hedge_delay = query.map_or(REFRESH_HEDGE_DELAY, |_| RELAY_HEDGE_DELAY);
+        self.call_relay(request, &role, seed, hedge_delay).await
+    }
+
+    /// Sends `request` to the relay that the nodes of this region choose for `seed`.
+    pub async fn call_relay<R: OwnerResponse>(
+        &self,
+        request: &RowRequest,
+        role: &Role,
+        seed: u64,
+        hedge_delay: Duration,
+    ) -> SqlResult<R> {
+        let partitions = &self.read_plan.layout.partitions;
+        let first_index = seed as usize % partitions.len();
         let relays = (partitions.iter().cycle().skip(first_index).take(partitions.len()))
             .filter_map(|partition| self.rank_replicas(partition.id).first().copied());
         let relays = relays.unique().take(CANDIDATE_COUNT).collect_vec();
-        let (sender, role) =
-            (self.build_sender(request), query.map_or(Role::RefreshRelay, Role::QueryRelay));
-        let hedge_delay = query.map_or(REFRESH_HEDGE_DELAY, |_| RELAY_HEDGE_DELAY);
-        sender.race_nodes(&relays, &role, hedge_delay).await
+        self.build_sender(request).race_nodes(&relays, role, hedge_delay).await
     }
 
     fn hash_region(&self) -> u64 {
@@ -147,17 +203,21 @@ impl RowCaller {
 }
 
 impl RequestSender<'_> {
-    pub async fn call_owners(self, groups: &[OwnerGroup]) -> SqlResult<RowResponse> {
+    pub async fn call_owners<R: OwnerResponse>(self, groups: &[OwnerGroup]) -> SqlResult<R> {
         let calls = groups.iter().map(|group| self.call_owner(group)).collect_vec();
-        Ok(RowResponse::merge_responses(self.request, try_join_all(calls).await?))
+        Ok(R::merge_responses(self.request, try_join_all(calls).await?))
     }
 
-    async fn call_owner(self, group: &OwnerGroup) -> SqlResult<RowResponse> {
+    async fn call_owner<R: OwnerResponse>(self, group: &OwnerGroup) -> SqlResult<R> {
         self.race_nodes(&group.replicas, &Role::Owner(group.partitions.clone()), OWNER_HEDGE_DELAY)
             .await
     }
 
-    async fn call_collector(self, groups: &[OwnerGroup], query: QueryId) -> SqlResult<RowResponse> {
+    async fn call_collector<R: OwnerResponse>(
+        self,
+        groups: &[OwnerGroup],
+        query: QueryId,
+    ) -> SqlResult<R> {
         let rotated = groups.iter().cycle().skip(query.random_bits as usize % groups.len());
         let collectors = rotated.take(CANDIDATE_COUNT).filter_map(|group| group.replicas.first());
         let collectors = collectors
@@ -170,12 +230,12 @@ impl RequestSender<'_> {
     }
 
     /// Returns the first response. Each of `nodes` is called after a failure or after `hedge_delay`.
-    async fn race_nodes(
+    async fn race_nodes<R: OwnerResponse>(
         self,
         nodes: &[NodeId],
         role: &Role,
         hedge_delay: Duration,
-    ) -> SqlResult<RowResponse> {
+    ) -> SqlResult<R> {
         let race_calls = async {
             let (mut nodes, mut calls) = (nodes.iter(), FuturesUnordered::new());
             let mut last_error = build_unavailable_error("no replica is reachable");
@@ -196,7 +256,7 @@ impl RequestSender<'_> {
         timeout(call_timeout, race_calls).await.map_err(build_unavailable_error)?
     }
 
-    async fn call_node(self, node: NodeId, role: &Role) -> SqlResult<RowResponse> {
+    async fn call_node<R: OwnerResponse>(self, node: NodeId, role: &Role) -> SqlResult<R> {
         let contains_key = |partitions: &[(_, HashRange)], key: &u64| {
             partitions.iter().any(|(_, range)| range.contains(key))
         };
@@ -205,18 +265,22 @@ impl RequestSender<'_> {
             Role::Collector(groups) => {
                 groups.iter().any(|group| contains_key(&group.partitions, key))
             }
-            Role::QueryRelay(_) | Role::RefreshRelay => true,
+            Role::QueryRelay(_) | Role::RefreshRelay | Role::GroupRelay => true,
         });
         let request = encode_message(&(role, request))?;
         let (network, request_size) = (self.executor.get_network(), request.len());
-        let call = network.call_service(node, TrafficClass::Query, ROW_SERVICE, request);
+        let call = network.call_service(node, TrafficClass::Query, R::SERVICE, request);
         let response = call.await.map_err(build_unavailable_error)?;
         if let Some(environment) = self.environment {
             environment.add_call_metrics(node, request_size, response.len(), Duration::ZERO);
         }
-        decode_message::<SqlResult<EncodedResponse>>(&response)??
-            .decode_response(self.executor, self.request)
+        R::decode_reply(&response, self.executor, self.request)
     }
+}
+
+/// Returns whether a region of `layout` has too many owners for each node to ask them for changes.
+pub(super) fn uses_relays(layout: &Layout) -> bool {
+    layout.nodes.len() > MAX_DIRECT_OWNER_COUNT * REPLICA_COUNT
 }
 
 /// Returns whether owners should read `key_count` keys one by one, instead of scanning.
@@ -238,11 +302,11 @@ impl ReadPermits {
 }
 
 /// Answers `request` from this node's replicas of `partitions`.
-pub(super) async fn read_partitions(
+pub(super) async fn read_partitions<R: OwnerResponse>(
     executor: &Executor,
     request: RowRequest,
     partitions: Vec<(PartitionId, HashRange)>,
-) -> SqlResult<RowResponse> {
+) -> SqlResult<R> {
     let replication = executor.get_replication();
     for (partition, _) in &partitions {
         replication.wait_for_cut(*partition, &request.cut.vector, CALL_TIMEOUT).await?;
@@ -257,8 +321,6 @@ pub(super) async fn read_partitions(
         }
     }
     let partition_count = executor.get_network().get_layout().partitions.len().max(1);
-    let max_row_count =
-        (MAX_CHANGED_ROW_COUNT / partition_count).max(MIN_CHANGED_ROW_LIMIT_PER_PARTITION);
     let storage = Arc::clone(replication.get_storage());
     // All tasks of a query wait for this short read, so it does not queue on the query threads.
     let permit = executor.get_node_state::<ReadPermits>().acquire_permit(executor).await;
@@ -266,8 +328,8 @@ pub(super) async fn read_partitions(
         let _permit = permit;
         let responses = partitions
             .iter()
-            .map(|partition| read_partition(&storage, &request, partition, max_row_count));
-        Ok(RowResponse::merge_responses(&request, responses.collect::<SqlResult<_>>()?))
+            .map(|partition| R::read_partition(&storage, &request, partition, partition_count));
+        Ok(R::merge_responses(&request, responses.collect::<SqlResult<_>>()?))
     });
     read_task.await.map_err(|error| SqlError::internal(error.to_string()))?
 }
@@ -280,7 +342,7 @@ fn read_partition(
 ) -> SqlResult<RowResponse> {
     let (cut, mut range, mut tables) = (&request.cut.vector, None::<CutRange>, Vec::new());
     let mut read_table = |TableRequest { schema, keys }: &TableRequest| -> SqlResult<_> {
-        let (mut changed_rows, mut bounds) = (Vec::new(), SequenceBounds::default());
+        let (mut changed_rows, mut bounds) = (Vec::<KeyedRow>::new(), SequenceBounds::default());
         let mut alternatives = Vec::new();
         if let Some(CutRange { floor, .. }) = &request.label {
             let Some(changes) =
@@ -290,14 +352,9 @@ fn read_partition(
             };
             range.get_or_insert_with(|| changes.range.clone()).ceiling.meet(&changes.range.ceiling);
             bounds = changes.bounds;
-            let keys = changes.rows.iter().flat_map(|(key, _)| key).collect_vec();
-            let keys = IntegerVector::from_array(&build_array(get_key_type(schema)?, keys)?)?
-                .to_integers();
-            let find_hash = |(index, row): (usize, _)| (hash_integer(keys[index]), row);
+            changed_rows = hash_keys(schema, changes.rows)?;
+            let find_hash = |(index, row): (usize, _)| (changed_rows[index].0, row);
             alternatives.extend(changes.alternatives.into_iter().map(find_hash));
-            changed_rows.extend(
-                keys.iter().zip(changes.rows).map(|(&key, (_, row))| (hash_integer(key), row)),
-            );
         }
         let requested_rows =
             read_keys(storage, *partition, schema, &keys[find_slice(keys, hash_range)], cut)?;
@@ -314,7 +371,17 @@ fn read_partition(
     Ok(RowResponse { cut: request.cut.clone(), range, tables, query: None })
 }
 
-fn read_keys(
+/// Replaces the key of each of `entries`, which is one of `schema`, by its hash.
+pub(super) fn hash_keys<T>(
+    schema: &TableSchema,
+    entries: Vec<(Vec<Value>, T)>,
+) -> SqlResult<Vec<(u64, T)>> {
+    let keys = entries.iter().flat_map(|(key, _)| key).collect_vec();
+    let keys = IntegerVector::from_array(&build_array(get_key_type(schema)?, keys)?)?.to_integers();
+    Ok(keys.iter().zip(entries).map(|(&key, (_, value))| (hash_integer(key), value)).collect())
+}
+
+pub(super) fn read_keys(
     storage: &Storage,
     partition: PartitionId,
     schema: &TableSchema,

@@ -6,10 +6,11 @@
 //! range of the cuts at which their values were read (`state`). They hold no result of a filter or
 //! an expression, so all queries share them.
 //!
-//! A task (`reader`) asks for the rows of `items` that may differ between that range and the query's
-//! cut, and applies them to a copy of the blocks. One node of the region (`relay`) collects those
-//! rows from the owners (`gather`) for all tasks. The task then evaluates the query's conditions on
-//! `items` (`evaluation`). Queries at nearby cuts share those rows (`shared_changes`).
+//! A task (`reader`) needs the rows of `items` that may differ between that range and the query's cut. It
+//! applies them to a copy of the blocks, and evaluates the query's conditions on `items` (`evaluation`).
+//! The node has those rows for all recent cuts (`histories`, `table_history`), and gets new ones ahead of the
+//! queries (`history_relay`, `history_protocol`). For any other cut, one node of the region (`relay`) collects
+//! them from the owners (`gather`), and queries at nearby cuts share them (`shared_changes`).
 //!
 //! The block of a new segment is built from the other blocks, and only the keys that none of them
 //! has are fetched (`assembly`, `key_source`, `key_union`).
@@ -31,6 +32,9 @@ mod evaluation;
 #[cfg(test)]
 mod fuzz_tests;
 mod gather;
+mod histories;
+mod history_protocol;
+mod history_relay;
 mod key_reads;
 mod key_source;
 mod key_union;
@@ -45,6 +49,7 @@ mod segment_keys;
 mod shared_changes;
 mod spill;
 mod state;
+mod table_history;
 
 use std::sync::Arc;
 
@@ -65,6 +70,7 @@ pub fn start_dimension_cache(executor: &Arc<Executor>) {
     cache.enable_cache(executor.get_memory_pool(), executor.get_replication().get_storage());
     executor.register_cache(Arc::<state::DimensionCache>::downgrade(&cache));
     relay::start_row_service(executor);
+    history_relay::start_history_service(executor);
     bulk_changes::start_changed_key_service(executor);
     executor.spawn_background_task(executor.get_runtime(), refresh::refresh_periodically);
 }
@@ -82,6 +88,12 @@ pub fn list_cached_values(executor: &Executor) -> SqlResult<Vec<ArrayRef>> {
     let dimensions = executor.get_node_state::<state::DimensionCache>().list_dimensions();
     let columns = dimensions.iter().flat_map(|dimension| dimension.list_columns());
     columns.filter_map(|column| column.encoding.list_values().transpose()).collect()
+}
+
+/// Returns the number of the requests of this node's tasks for changed or new rows of dimensions, by what
+/// has answered them.
+pub fn count_dimension_requests(executor: &Executor) -> Vec<(&'static str, u64)> {
+    executor.get_node_state::<histories::Histories>().list_request_counts()
 }
 
 /// Returns the number of this node's blocks that have columns in the file.

@@ -20,7 +20,7 @@ pub(super) const ROW_SERVICE: ServiceId = ServiceId(52);
 /// The hash of a key, and its row if it has one.
 pub(super) type KeyedRow = (u64, Option<Vec<Value>>);
 /// The entries in which a vector differs from the cut of its message.
-type VectorDifference = Vec<(OriginId, u64)>;
+pub(super) type VectorDifference = Vec<(OriginId, u64)>;
 
 /// What the receiver of a request does.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub(super) enum Role {
     QueryRelay(QueryId),
     /// Asks all owners once for the refreshes of several nodes, at a cut that it chooses.
     RefreshRelay,
+    /// Asks that relay once for several nodes. Only the service of histories has this role.
+    GroupRelay,
 }
 
 /// Partitions that have the same replicas.
@@ -120,6 +122,16 @@ impl RowRequest {
         }
     }
 
+    /// Returns whether the request has each table, column and key of `other`.
+    pub fn includes_tables(&self, other: &Self) -> bool {
+        other.tables.iter().all(|table| {
+            self.tables.iter().any(|own| {
+                has_columns(&own.schema, &table.schema)
+                    && table.keys.iter().all(|key| own.keys.binary_search(key).is_ok())
+            })
+        })
+    }
+
     /// Encodes the request with those of its keys for which `is_included` holds.
     pub fn encode_request(
         &self,
@@ -148,12 +160,7 @@ impl EncodedRequest {
 
 impl RowResponse {
     /// Combines the `responses` of disjoint sets of partitions to `request`.
-    pub fn merge_responses(request: &RowRequest, responses: Vec<Self>) -> Self {
-        let intersect_ranges = |mut range: CutRange, other: CutRange| {
-            range.floor.join(&other.floor);
-            range.ceiling.meet(&other.ceiling);
-            range
-        };
+    pub fn merge_rows(request: &RowRequest, responses: Vec<Self>) -> Self {
         let merge_table = |TableRequest { schema, .. }: &TableRequest| {
             let parts = responses.iter().map(|response| response.find_table(schema.id));
             let parts = parts.collect::<Option<Vec<_>>>()?;
@@ -179,7 +186,8 @@ impl RowResponse {
             ))
         };
         let tables = request.tables.iter().filter_map(merge_table).collect();
-        let range = responses.into_iter().map(|response| response.range).reduce(intersect_ranges);
+        let range =
+            responses.into_iter().map(|response| response.range).reduce(CutRange::intersect_range);
         let range = range.unwrap_or_else(|| CutRange::from_cut(&request.cut.vector));
         Self { cut: request.cut.clone(), range, tables, query: None }
     }
@@ -291,11 +299,17 @@ pub(super) fn project_schema<'a>(
     })
 }
 
-fn encode_range(cut: &Cut, range: &CutRange) -> [VectorDifference; 2] {
+/// Returns whether `schema` is the table of `other`, with at least its columns.
+pub(super) fn has_columns(schema: &TableSchema, other: &TableSchema) -> bool {
+    let has_column = |id| schema.columns.iter().any(|column| column.id == id);
+    schema.id == other.id && other.columns.iter().all(|column| has_column(column.id))
+}
+
+pub(super) fn encode_range(cut: &Cut, range: &CutRange) -> [VectorDifference; 2] {
     [&range.floor, &range.ceiling].map(|vector| vector.list_changes(&cut.vector))
 }
 
-fn decode_range(cut: &Cut, differences: [VectorDifference; 2]) -> SqlResult<CutRange> {
+pub(super) fn decode_range(cut: &Cut, differences: [VectorDifference; 2]) -> SqlResult<CutRange> {
     match differences.map(|difference| cut.vector.apply_changes(&difference)) {
         [Some(floor), Some(ceiling)] => Ok(CutRange { floor, ceiling }),
         _ => Err(build_protocol_error("expected sorted origins")),

@@ -453,7 +453,7 @@ impl CacheReader {
         if request.tables.is_empty() {
             return Ok(None);
         }
-        self.caller.gather_shared_changes(request).await.map(Some)
+        self.caller.read_changes(request).await.map(Some)
     }
 
     /// Returns `None` if `plan` needs no new block.
@@ -507,7 +507,10 @@ impl CacheReader {
         let CachedLookup { dimension, columns, .. } = lookup;
         let tables = vec![dimension.build_request(columns, keys)];
         let request = RowRequest { tables, ..self.build_empty_request() };
-        let response = self.caller.gather_rows(&request).await?;
+        let response = match lookup.is_selective {
+            true => self.caller.gather_rows(&request).await?,
+            false => self.caller.read_new_keys(&request).await?,
+        };
         let table = response.find_table(dimension.schema.id);
         let table = table.ok_or_else(|| build_unavailable_error("an owner has discarded them"))?;
         let omitted_keys = hashes.iter().filter(|hash| keys.binary_search(hash).is_err());

@@ -1,22 +1,25 @@
 //! The background task that prepares a node's blocks for the next query.
 //!
-//! Each round makes one call. It obtains the rows that have changed since the label, and those of
-//! the unknown keys of new segments. A node whose cut and segments have not changed sends nothing.
+//! Each round makes at most one call. It extends the histories to the commits that the node's replicas have
+//! received, and obtains the rows of the unknown keys of new segments. A node whose cut and segments have not
+//! changed sends nothing.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_execution::{Executor, QueryId};
+use rumordb_execution::Executor;
 use rumordb_storage::CutRange;
 use rumordb_types::{SqlResult, SqlState, VersionVector};
 
 use super::assembly::{Assembly, Wave};
 use super::backfill::{choose_unspilled_blocks, run_backfill_step};
 use super::block::{Block, CachedColumn};
-use super::gather::{RowCaller, prefers_key_reads};
+use super::gather::{RowCaller, prefers_key_reads, uses_relays};
+use super::histories::Histories;
+use super::history_relay::create_caller;
 use super::protocol::{RowRequest, RowResponse};
 use super::row_reader::RefreshCut;
 use super::shared_changes::SharedChanges;
@@ -24,8 +27,11 @@ use super::state::{
     BlockId, CachedDimension, Contents, DimensionCache, KeyColumn, extract_changes,
 };
 
-/// Shorter than the time from a commit's arrival at a replica until the cuts of queries hold it.
+/// The time between two advances of the label, and between two rounds while no query would wait for a relay.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
+const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// The time for which the rounds try to extend the histories to the last commits of the replicas.
+const MAX_UPCOMING_AGE: Duration = Duration::from_secs(1);
 /// The pause before a step of the backfill, after the previous one or a query's large fetch.
 const BACKFILL_INTERVAL: Duration = Duration::from_secs(2);
 /// A round builds only blocks of at most this many keys.
@@ -48,6 +54,8 @@ struct Refresh {
     /// Whether other blocks than those of `assembly` are missing.
     needs_backfill: bool,
     obsolete_blocks: Vec<BlockId>,
+    /// The rows that differ between `label` and the cut of the round, once they are known.
+    changes: Option<Block>,
 }
 
 /// A comparison of the blocks of a dimension with the segments of all replicas of this node.
@@ -79,69 +87,115 @@ impl RecentCuts {
     }
 }
 
+/// The commits that this node's replicas hold, which the next cuts will have.
+#[derive(Default)]
+struct UpcomingCommits {
+    vector: VersionVector,
+    change_time: Option<Instant>,
+}
+
+impl UpcomingCommits {
+    /// Returns the commits, unless they have not changed for so long that other owners may never get them.
+    fn update_vector(&mut self, executor: &Executor) -> Option<&VersionVector> {
+        let mut vector = VersionVector::default();
+        let replicas = executor.get_replication().get_storage().list_replicas();
+        replicas.iter().for_each(|(_, held)| vector.join(held));
+        if vector != self.vector {
+            *self = Self { vector, change_time: Some(Instant::now()) };
+        }
+        self.change_time.filter(|time| time.elapsed() < MAX_UPCOMING_AGE).map(|_| &self.vector)
+    }
+}
+
 pub(super) async fn refresh_periodically(executor: Weak<Executor>) {
+    let (mut upcoming, mut interval) = (UpcomingCommits::default(), REFRESH_INTERVAL);
+    let mut advance_time = Instant::now();
     loop {
-        tokio::time::sleep(REFRESH_INTERVAL).await;
+        // The nodes start their rounds at the same wall-clock times, so that a relay combines their calls.
+        let phase =
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() % interval.as_micros();
+        tokio::time::sleep(interval - Duration::from_micros(phase as u64)).await;
         let Some(executor) = executor.upgrade() else { return };
-        if let Err(error) = run_round(executor).await {
+        let advances_label = advance_time.elapsed() + interval / 2 >= REFRESH_INTERVAL;
+        if advances_label {
+            advance_time = Instant::now();
+        }
+        interval = choose_interval(&executor);
+        let upcoming = upcoming.update_vector(&executor);
+        if let Err(error) = run_round(executor, upcoming, advances_label).await {
             tracing::debug!(%error, "cannot refresh the cached dimension columns");
         }
     }
 }
 
-async fn run_round(executor: Arc<Executor>) -> SqlResult<()> {
+/// Returns the time until the next round.
+fn choose_interval(executor: &Executor) -> Duration {
+    let is_urgent = uses_relays(&executor.get_network().get_layout())
+        && executor.get_node_state::<Histories>().has_served_query();
+    if is_urgent { SHORT_REFRESH_INTERVAL } else { REFRESH_INTERVAL }
+}
+
+/// Without `advances_label`, the existing blocks stay at their cuts.
+async fn run_round(
+    executor: Arc<Executor>,
+    upcoming: Option<&VersionVector>,
+    advances_label: bool,
+) -> SqlResult<()> {
     let cache = executor.get_node_state::<DimensionCache>();
     cache.evict_dimensions();
     executor.get_node_state::<SharedChanges>().evict_responses();
+    executor.get_node_state::<Histories>().evict_histories(&executor);
     let (dimensions, replication) =
         (cache.list_dimensions(), Arc::clone(executor.get_replication()));
     if dimensions.is_empty() || !replication.is_ready() {
         return Ok(());
     }
-    let read_plan = replication.choose_cut(&Default::default()).await?;
-    let erasures = replication.get_storage().list_erasures(&read_plan.cut.vector);
+    let caller = create_caller(executor).await?;
+    let cut = &caller.read_plan.cut;
+    let erasures = replication.get_storage().list_erasures(&cut.vector);
     dimensions.iter().for_each(|dimension| dimension.remove_erased_columns(&erasures));
-    let mut request = RowRequest { cut: read_plan.cut.clone(), label: None, tables: Vec::new() };
-    let mut caller =
-        RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
-    let mut refreshes = Vec::new();
+    let mut request = RowRequest { cut: cut.clone(), label: None, tables: Vec::new() };
+    let (current_label, mut refreshes) = (CutRange::from_cut(&cut.vector), Vec::new());
     for dimension in dimensions {
         let refresh = Refresh::plan_refresh(dimension, &cache, &caller).await?;
-        let current_label = CutRange::from_cut(&request.cut.vector);
-        let label = refresh.label.as_ref().unwrap_or(&current_label);
-        if *label == current_label && refresh.assembly.is_none() && !refresh.needs_backfill {
-            refresh.dimension.remove_blocks(&refresh.obsolete_blocks);
-            continue;
-        }
         let keys = refresh.assembly.as_ref().map_or(&[][..], |(_, wave)| &wave.unknown_keys);
         request.extend_request(
-            Some(label),
+            Some(refresh.label.as_ref().unwrap_or(&current_label)),
             &[refresh.dimension.build_request(&refresh.columns, keys)],
         );
         refreshes.push(refresh);
     }
-    if refreshes.is_empty() {
-        return Ok(());
-    }
-    let response = caller.gather_through_relay(&request, None).await?;
-    (caller.query, caller.read_plan.cut) =
-        (response.query.unwrap_or(caller.query), response.cut.clone());
+    let response = caller.read_histories_up_to(&request, upcoming).await;
+    refreshes.retain(|refresh| {
+        let is_current = refresh.label.as_ref().is_none_or(|label| *label == current_label)
+            && refresh.assembly.is_none()
+            && !refresh.needs_backfill;
+        if is_current {
+            refresh.dimension.remove_blocks(&refresh.obsolete_blocks);
+        }
+        !is_current
+    });
+    let (response, advances_label) = match response {
+        Some((response, _)) => (response, advances_label),
+        None if refreshes.is_empty() || !advances_label => return Ok(()),
+        None => (caller.gather_through_relay(&request, None).await?, true),
+    };
     caller.executor.get_node_state::<RefreshCut>().record_cut(&response.cut);
     refreshes.retain(|refresh| {
         refresh.columns.iter().all(|column| column.accepts_cut(&response.cut.vector))
     });
-    let (mut is_continuous, mut advanced) = (true, Vec::new());
-    for refresh in refreshes {
-        match refresh.advance_blocks(&response)? {
-            Some(changes) => advanced.push((refresh, changes)),
-            None => is_continuous &= refresh.label.is_none(),
-        }
+    let mut is_continuous = true;
+    for refresh in &mut refreshes {
+        refresh.changes = refresh.extract_changes(&response)?;
+        is_continuous &= refresh.changes.is_some() || refresh.label.is_none();
+        refresh.add_blocks(&response).await?;
     }
     caller.executor.get_node_state::<RecentCuts>().record_cut(&response.cut.vector, is_continuous);
-    let shared = Arc::new((response, caller));
-    for (mut refresh, changes) in advanced {
-        refresh.add_blocks(&shared.0, &changes).await?;
-        refresh.start_backfill(Arc::clone(&shared));
+    for refresh in refreshes.into_iter().filter(|_| advances_label) {
+        if let Some(changes) = &refresh.changes {
+            refresh.dimension.advance_blocks(changes, &response.range, &response.cut.vector);
+            refresh.start_backfill(&caller.executor);
+        }
     }
     Ok(())
 }
@@ -186,23 +240,22 @@ impl Refresh {
             assembly,
             needs_backfill,
             obsolete_blocks,
+            changes: None,
         })
     }
 
-    /// Applies the changes in `response` and returns them, or discards the blocks if it lacks some.
-    fn advance_blocks(&self, response: &RowResponse) -> SqlResult<Option<Block>> {
+    /// Returns the changes in `response`, or discards the blocks if it lacks some.
+    fn extract_changes(&self, response: &RowResponse) -> SqlResult<Option<Block>> {
         let label = self.label.clone().unwrap_or_else(|| CutRange::from_cut(&response.cut.vector));
         let changes = extract_changes(response, self.dimension.schema.id, &label, &self.columns)?;
-        match &changes {
-            Some(changes) => {
-                self.dimension.advance_blocks(changes, &response.range, &response.cut.vector)
-            }
-            None => self.dimension.record_incomplete_changes(response, self.generation),
+        if changes.is_none() {
+            self.dimension.record_incomplete_changes(response, self.generation);
         }
         Ok(changes)
     }
 
-    async fn add_blocks(&mut self, response: &RowResponse, changes: &Block) -> SqlResult<()> {
+    async fn add_blocks(&mut self, response: &RowResponse) -> SqlResult<()> {
+        let Some(changes) = &self.changes else { return Ok(()) };
         if let Some(((assembly, wave), rows)) =
             self.assembly.take().zip(response.find_table(self.dimension.schema.id))
         {
@@ -215,17 +268,18 @@ impl Refresh {
         Ok(())
     }
 
-    /// Starts a step of the backfill at the cut of `round`, if one is due.
-    fn start_backfill(self, round: Arc<(RowResponse, RowCaller)>) {
+    /// Starts a step of the backfill, if one is due.
+    fn start_backfill(self, executor: &Arc<Executor>) {
         let Self { dimension, columns, needs_backfill, .. } = self;
         if needs_backfill
             && dimension.measure_time_since_scan()
                 >= BACKFILL_INTERVAL * dimension.get_backoff_factor()
             && let Ok(lock) = Arc::clone(&dimension.backfill_lock).try_lock_owned()
         {
-            round.1.executor.get_background_runtime().clone().spawn(async move {
+            let executor = Arc::clone(executor);
+            executor.get_background_runtime().clone().spawn(async move {
                 let interned_size = dimension.measure_interned_values();
-                let result = run_backfill_step(&dimension, &columns, &round.0, &round.1).await;
+                let result = run_backfill_step(&dimension, &columns, &executor).await;
                 if let Err(error) = &result {
                     tracing::debug!(%error, "cannot fetch cached dimension columns");
                     // Only a query resumes the caching, and the values of the failed fetch are freed.
@@ -233,9 +287,7 @@ impl Refresh {
                     if error.state == SqlState::OUT_OF_MEMORY
                         && dimension.measure_interned_values() > interned_size
                     {
-                        round
-                            .1
-                            .executor
+                        executor
                             .get_node_state::<DimensionCache>()
                             .remove_dimension(dimension.schema.id);
                     }

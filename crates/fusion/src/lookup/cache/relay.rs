@@ -24,7 +24,7 @@ use super::protocol::{
     EncodedRequest, EncodedResponse, ROW_SERVICE, Role, RowRequest, RowResponse,
 };
 use super::refresh::{REFRESH_INTERVAL, RecentCuts};
-use crate::wire::{decode_message, encode_message};
+use crate::wire::{build_protocol_error, decode_message, encode_message};
 
 /// The time for which a batch of refreshes accepts more. The nodes got their last responses at one
 /// time, so their next requests arrive together.
@@ -72,15 +72,16 @@ async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<En
     let request = request.decode_request(&executor)?;
     let response = match role {
         Role::Owner(partitions) => {
-            read_partitions(&executor, request.clone(), partitions).await?.into()
+            read_partitions::<RowResponse>(&executor, request.clone(), partitions).await?.into()
         }
         Role::Collector(groups) => {
             let sender =
                 RequestSender { executor: &executor, environment: None, request: &request };
-            sender.call_owners(&groups).await?.into()
+            sender.call_owners::<RowResponse>(&groups).await?.into()
         }
         Role::QueryRelay(query) => relay_query(&executor, query, &request).await?,
         Role::RefreshRelay => relay_refresh(&executor, &request).await?,
+        Role::GroupRelay => return Err(build_protocol_error("expected a role of the row service")),
     };
     Ok(response.encode_response(&executor, &request))
 }

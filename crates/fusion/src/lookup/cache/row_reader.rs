@@ -132,10 +132,7 @@ impl RowReader {
             let response = match (is_replicated, audience) {
                 _ if request.tables.is_empty() => return Ok(None),
                 (true, _) => self.read_locally(request).await?,
-                (false, Audience::Query) => self.gather_for_query(request).await?,
-                (false, Audience::Cut) => {
-                    self.0.gather_through_relay(&request, Some(QueryId::from_cut(cut))).await?
-                }
+                (false, audience) => self.read_split_changes(request, audience).await?,
             };
             match response.range.contains_range(label) {
                 true => Ok(Some(response)),
@@ -151,11 +148,7 @@ impl RowReader {
             dimension.extract_rows(response, |table| &table.changed_rows)
         };
         let ranges = split.iter().chain(&replicated).map(|response| response.range.clone());
-        let range = ranges.reduce(|mut range, other| {
-            range.floor.join(&other.floor);
-            range.ceiling.meet(&other.ceiling);
-            range
-        });
+        let range = ranges.reduce(CutRange::intersect_range);
         let rows = dimensions.iter().map(extract_changes).try_collect()?;
         Ok(DimensionChanges { range: range.unwrap_or_else(|| label.clone()), rows })
     }
@@ -179,6 +172,20 @@ impl RowReader {
         match rows.iter().map(|(hash, _)| hash).eq(&hashes) {
             true => Ok(rows),
             false => Err(build_protocol_error("expected a reply for each requested key")),
+        }
+    }
+
+    async fn read_split_changes(
+        &self,
+        request: RowRequest,
+        audience: Audience,
+    ) -> SqlResult<RowResponse> {
+        match (self.0.read_histories(&request).await, audience) {
+            (Some(response), _) => Ok(response),
+            (None, Audience::Query) => self.gather_for_query(request).await,
+            (None, Audience::Cut) => {
+                self.0.gather_through_relay(&request, Some(QueryId::from_cut(&request.cut))).await
+            }
         }
     }
 
