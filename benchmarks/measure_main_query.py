@@ -9,9 +9,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 import local_cluster
+from fault_runs import fetch_metrics, list_nodes
 from workload import BINARY_DIRECTORY, TABLE_NAMES
 
 DRIVER = str(BINARY_DIRECTORY / "rumordb-bench")
@@ -46,6 +48,14 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def sum_metrics(cluster_directory: Path) -> Counter[str]:
+    """Return the sum of each metric over all nodes."""
+    totals = Counter[str]()
+    for node in list_nodes(cluster_directory):
+        totals.update({name: round(value) for name, value in fetch_metrics(node).items()})
+    return totals
+
+
 def run_phase(arguments: argparse.Namespace, cluster_directory: Path, record_path: Path) -> None:
     """Drive the cluster, and print the latencies and the resources of the nodes."""
     command = [
@@ -57,7 +67,9 @@ def run_phase(arguments: argparse.Namespace, cluster_directory: Path, record_pat
         f"--seconds={arguments.seconds}",
         f"--record={record_path}",
     ]
+    start_metrics = sum_metrics(cluster_directory)
     *samples, report = map(json.loads, subprocess.check_output(command).splitlines())
+    metrics = sum_metrics(cluster_directory) - start_metrics
     cpu_seconds = samples[-1]["cpu_seconds"] - samples[0]["cpu_seconds"]
     line = {
         "phase": record_path.name,
@@ -68,6 +80,11 @@ def run_phase(arguments: argparse.Namespace, cluster_directory: Path, record_pat
         "rows": report["achieved_rows_per_second"],
         "commit_p99": report["commit_milliseconds"]["p99"],
         "stale_p99": report["staleness_milliseconds"]["p99"],
+        "query_mib": metrics['peer_sent_bytes_total{class="query"}'] >> 20,
+        "dimension_requests": [
+            metrics[f'dimension_requests_total{{source="{source}"}}']
+            for source in ("history", "shared_call", "owners")
+        ],
     }
     print(json.dumps(line, separators=(",", ":")), flush=True)
     time.sleep(VISIBILITY_SECONDS)

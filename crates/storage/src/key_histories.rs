@@ -59,6 +59,11 @@ impl KeyHistory {
         self.versions.iter().rfind(|(other, _)| *other == version).map(|(_, row)| row)
     }
 
+    /// Returns whether its commits have changed one of the columns of its rows.
+    pub fn has_different_rows(&self) -> bool {
+        !self.versions.iter().map(|(_, row)| row).all_equal()
+    }
+
     /// Adds the commits and versions of `other`, whose floor is `other_floor`. This history must have
     /// all commits of the key that are in `other_floor` and outside its own `floor`.
     pub fn merge_history(

@@ -23,8 +23,9 @@ mod service;
 mod slices;
 
 pub(crate) use cache::{
-    Audience, CacheReader, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows,
-    MISSING_LABEL_STATE, RefreshCut, RowReader,
+    Audience, CacheReader, ChangedKeys, DimensionChanges, DimensionColumns, DimensionRow,
+    DimensionRows, MISSING_LABEL_STATE, RefreshCut, RowReader, list_later_changes,
+    subscribe_to_changed_keys,
 };
 pub use cache::{
     count_dimension_requests, count_spilled_blocks, count_uncached_segments, limit_dimension_cache,

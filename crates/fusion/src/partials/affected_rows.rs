@@ -7,15 +7,18 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_execution::{TaskEnvironment, TimeSlice, index_searched_column};
 use rumordb_kernels::{GroupTable, IntegerVector};
-use rumordb_segment::{Column, VECTOR_SIZE};
+use rumordb_segment::{Column, Segment, VECTOR_SIZE};
 use rumordb_storage::SnapshotPart;
 use rumordb_types::SqlResult;
 use rumordb_types::hash::{hash_integer, invert_integer_hash};
 
+use super::PartialAggregates;
 use super::aggregation::ViewProgram;
+use super::cache::ViewCache;
 use super::partial::{MatchedPartial, count_rows};
 use super::slopes::Shifts;
 use super::view::View;
+use crate::lookup::list_later_changes;
 
 /// Correcting a row costs about as much as building the groups of this many.
 const BUILT_ROWS_PER_AFFECTED_ROW: usize = 16;
@@ -26,6 +29,9 @@ const MAX_AFFECTED_ROW_LIMIT: usize = 1 << 18;
 const MAX_UNLOCKED_AFFECTED_ROW_COUNT: usize = 4096;
 /// It also searches no larger column that lacks an index.
 const MAX_UNLOCKED_SEARCHED_ROW_COUNT: usize = 1 << 18;
+
+/// A search includes up to this many keys that have changed after the task's cut.
+const MAX_LATER_KEY_COUNT: usize = 512;
 
 /// Finding a key in a stored dictionary costs as much as searching this many rows, and so does
 /// correcting a row, which is read from several columns.
@@ -57,7 +63,7 @@ pub(super) struct RowFinder<'a> {
 }
 
 /// What a search has found: ascending rows, with the key of each.
-type FoundRows = Vec<(u32, i64)>;
+pub(super) type FoundRows = Vec<(u32, i64)>;
 
 impl RowFinder<'_> {
     /// Returns, for each member of `matched`, the rows that differ by more than the shift of a covered
@@ -75,12 +81,24 @@ impl RowFinder<'_> {
         let shifted_keys = self.shifts.iter().map(|&(hash, _)| hash);
         let uncovered_keys = shifted_keys.filter(|&hash| !partial.covers_key(hash)).collect_vec();
         let (mut hashes, mut lists) = (self.changed_keys.to_vec(), Vec::new());
-        if let Some(output) = self.compiled.affine_output {
+        let mut later_hashes = vec![Vec::new(); hashes.len()];
+        if let Some(output) = self.compiled.affine_output.filter(|_| !uncovered_keys.is_empty()) {
+            if self.is_locked {
+                let later_hashes = &mut later_hashes[output.dimension];
+                *later_hashes = self.list_later_changes(output.dimension);
+                later_hashes.retain(|&hash| !partial.covers_key(hash));
+                later_hashes.truncate(MAX_LATER_KEY_COUNT);
+            }
             hashes[output.dimension].extend(&uncovered_keys);
             hashes[output.dimension].sort_unstable();
         }
         for (part, old_excluded_rows) in parts.iter().zip(&partial.excluded_rows) {
-            let list = self.search_segment(part, old_excluded_rows, &hashes, max_row_count)?;
+            let list = self.search_segment(
+                part,
+                old_excluded_rows,
+                [&hashes, &later_hashes],
+                max_row_count,
+            )?;
             let row_count = list.as_ref().map_or(max_row_count, |list| list.rows.len());
             if !uncovered_keys.is_empty() && (list.is_some() || self.is_locked) {
                 self.search_cost += SEARCHED_ROWS_PER_READ * (uncovered_keys.len() + row_count)
@@ -97,13 +115,22 @@ impl RowFinder<'_> {
         Ok(Some(lists))
     }
 
+    /// Returns the hashes of the keys of `dimension` that are known to change after the task's cut.
+    fn list_later_changes(&self, dimension: usize) -> Vec<u64> {
+        let lookup = self.view.specification.list_lookups().nth(dimension);
+        let (executor, plan) = (self.environment.get_executor(), self.environment.get_read_plan());
+        lookup.map_or_else(Vec::new, |lookup| {
+            list_later_changes(executor, lookup.dimension.table.id, &plan.cut.vector)
+        })
+    }
+
     /// Returns the rows of `part` with one of the `hashes` of a dimension, and those that only one of
-    /// `part` and `old_excluded_rows` excludes.
+    /// `part` and `old_excluded_rows` excludes. Later tasks will need the rows of `later_hashes`.
     fn search_segment(
         &mut self,
         part: &SnapshotPart,
         old_excluded_rows: &Option<Arc<RoaringBitmap>>,
-        hashes: &[Vec<u64>],
+        [hashes, later_hashes]: [&[Vec<u64>]; 2],
         max_row_count: usize,
     ) -> SqlResult<Option<RowList>> {
         let different_rows = match (old_excluded_rows, &part.excluded_rows) {
@@ -122,8 +149,8 @@ impl RowFinder<'_> {
         let columns = columns.map(|one| part.segment.get_column(one.key_column)).collect_vec();
         let mut found_rows = Vec::new();
         for (index, hashes) in hashes.iter().enumerate() {
-            let Some(found) = self.search_keys(index, columns[index], hashes, max_row_count)?
-            else {
+            let hashes = [&hashes[..], &later_hashes[index]];
+            let Some(found) = self.find_keys(index, &part.segment, hashes, max_row_count)? else {
                 return Ok(None);
             };
             rows = rows.into_iter().merge(found.iter().map(|&(row, _)| row)).dedup().collect();
@@ -153,6 +180,45 @@ impl RowFinder<'_> {
         };
         let codes = keys.iter().zip(&mut self.distinct_keys).map(assign_ids).collect();
         Ok(RowList { rows: rows.into(), codes })
+    }
+
+    /// Does what [`Self::search_keys`] does, and shares the searches of a large `segment` with other tasks.
+    fn find_keys(
+        &self,
+        dimension: usize,
+        segment: &Segment,
+        [hashes, later_hashes]: [&[u64]; 2],
+        max_row_count: usize,
+    ) -> SqlResult<Option<FoundRows>> {
+        let column_id = self.compiled.dimensions[dimension].key_column;
+        let search_keys = |hashes: &[u64]| {
+            self.search_keys(dimension, segment.get_column(column_id), hashes, max_row_count)
+        };
+        let is_forced = self.view.specification.partial_aggregates == PartialAggregates::Always;
+        if hashes.is_empty()
+            || segment.get_row_count() <= MAX_UNLOCKED_SEARCHED_ROW_COUNT && !is_forced
+        {
+            return search_keys(hashes);
+        }
+        let cache = &self.environment.get_executor().get_node_state::<ViewCache>().searches;
+        let column = (segment.get_id(), column_id);
+        let (mut found, unknown_hashes) = cache.find_rows(column, hashes);
+        if !unknown_hashes.is_empty() {
+            let later_hashes = cache.find_rows(column, later_hashes).1;
+            let all_hashes = unknown_hashes.iter().merge(&later_hashes).dedup().copied().collect();
+            // The later keys can have too many rows.
+            let mut attempts = [&all_hashes, &unknown_hashes].into_iter().dedup();
+            let search_all = |hashes: &'_ Vec<u64>| {
+                let rows = search_keys(hashes).transpose()?;
+                Some(rows.inspect(|rows| cache.insert_rows(column, hashes, rows)))
+            };
+            let Some(rows) = attempts.find_map(search_all).transpose()? else { return Ok(None) };
+            let is_needed =
+                |&(_, key): &(_, i64)| unknown_hashes.binary_search(&hash_integer(key)).is_ok();
+            found.extend(rows.into_iter().filter(is_needed));
+        }
+        radsort::sort_by_key(&mut found, |&(row, _)| row);
+        Ok(Some(found).filter(|found| found.len() <= max_row_count))
     }
 
     /// Finds the rows of `column` with one of the ascending `hashes`, unless that costs too much.

@@ -13,6 +13,8 @@ use rumordb_types::{PartitionId, ReclaimableCache};
 
 use super::definition::normalize_view;
 use super::discards::{DiscardCounts, DiscardReason};
+use super::search_cache::SearchCache;
+use super::slope_cache::SlopeCache;
 use super::view::{Purpose, View};
 use crate::resources::get_memory_limit;
 use crate::specification::ScanSpecification;
@@ -36,6 +38,8 @@ pub(super) struct ViewCache {
     reclaimed_size: AtomicUsize,
     views: Mutex<HashMap<ViewKey, Arc<View>>>,
     pub discard_counts: Arc<DiscardCounts>,
+    pub slopes: SlopeCache,
+    pub searches: SearchCache,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -108,6 +112,8 @@ impl ViewCache {
     pub fn evict_views(&self) {
         let (mut views, capacity) = (self.views.lock(), self.get_capacity());
         let mut size: usize = views.values().map(|view| view.measure_size()).sum();
+        self.slopes.evict_entries(capacity.saturating_sub(size));
+        self.searches.evict_rows(capacity.saturating_sub(size + self.slopes.get_byte_count()));
         if size <= capacity && views.len() <= MAX_VIEW_COUNT {
             return;
         }
@@ -126,7 +132,8 @@ impl ViewCache {
 
 impl ReclaimableCache for ViewCache {
     fn measure_size(&self) -> usize {
-        self.views.lock().values().map(|view| view.measure_size()).sum()
+        let view_size: usize = self.views.lock().values().map(|view| view.measure_size()).sum();
+        view_size + self.slopes.get_byte_count() + self.searches.get_byte_count()
     }
 
     fn set_size_limit(&self, size_limit: usize) {

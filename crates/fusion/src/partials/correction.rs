@@ -18,6 +18,7 @@ use rumordb_types::hash::hash_integer;
 
 use super::affected_rows::{RowFinder, RowList};
 use super::aggregation::{SlopeVisitor, ViewProgram, negate_groups, remove_zero_groups};
+use super::cache::ViewCache;
 use super::changes::{ChangeReader, Differences, KeyTables};
 use super::dimensions::KeyResults;
 use super::partial::{Label, MatchedPartial, Partial, count_rows, list_excluded_rows, list_parts};
@@ -32,6 +33,8 @@ const BATCH_ROW_COUNT: usize = 1 << 18;
 const BYTES_PER_ROW: usize = 16;
 /// Each shift reads all slope groups of later rows, so a partial aggregate with more is built again.
 const MAX_SLOPE_CORRECTION_COUNT: usize = 1 << 15;
+/// More shifts need the lock of the view, so that concurrent tasks do not all read their pages.
+const MAX_UNLOCKED_SHIFT_COUNT: usize = 1024;
 
 /// Corrects the partial aggregates of one view for one task.
 pub(super) struct Corrector<'a> {
@@ -106,6 +109,9 @@ impl Corrector<'_> {
     ) -> SqlResult<Vec<Option<Partial>>> {
         let (Differences { changed_keys, shifts, .. }, environment) =
             (differences, self.environment);
+        if !self.is_locked && shifts.len() > MAX_UNLOCKED_SHIFT_COUNT {
+            return Ok(vec![None; partials.len()]);
+        }
         let (mut results, mut time_slice) = (Vec::new(), TimeSlice::start());
         while results.len() < partials.len() {
             let mut finder = RowFinder {
@@ -231,7 +237,8 @@ impl Corrector<'_> {
             return Ok(None);
         }
         if let Some((slopes, base)) = partial.slopes.as_ref().zip(partial.base.as_mut()) {
-            apply_shifts(&shifts, slopes, Arc::make_mut(base), result_indices)?;
+            let cache = self.environment.get_executor().get_node_state::<ViewCache>();
+            apply_shifts(&shifts, (slopes, &cache.slopes), Arc::make_mut(base), result_indices)?;
         }
         let Some(slope_groups) = &partial.slope_corrections else { return Ok(None) };
         compute_effect(&shifts, slope_groups, result_indices, self.compiled.count_results())

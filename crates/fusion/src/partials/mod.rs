@@ -32,6 +32,8 @@ mod maintenance;
 mod merged_scan;
 mod partial;
 mod reader;
+mod search_cache;
+mod slope_cache;
 mod slope_collector;
 mod slope_matrix;
 mod slope_merge;
@@ -70,6 +72,8 @@ pub fn start_partial_aggregates(executor: &Arc<Executor>) {
     executor.register_cache(Arc::<cache::ViewCache>::downgrade(&cache));
     executor.spawn_background_task(executor.get_runtime(), cache::sweep_periodically);
     executor.spawn_background_task(executor.get_runtime(), maintenance::maintain_periodically);
+    executor
+        .spawn_background_task(executor.get_short_query_runtime(), slope_cache::read_slopes_ahead);
 }
 
 /// If `operator` is a scan that qualifies for partial aggregates, returns its table and then its dimensions.

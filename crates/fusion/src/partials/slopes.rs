@@ -7,12 +7,15 @@
 //!
 //! Rows that change later add signed *slope groups*, so that the built slopes stay valid.
 
+use std::sync::Arc;
+
 use arrow::array::Decimal128Array;
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use rumordb_kernels::{Groups, IntegerVector};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
+use super::slope_cache::SlopeCache;
 use super::slope_table::SlopeTable;
 
 /// The difference of the affine output, for the ascending hashes of the keys in whose rows nothing
@@ -22,15 +25,16 @@ pub(super) type Shifts = Vec<(u64, i128)>;
 /// Adds the effect of `shifts`, whose keys `slopes` covers, to the results with `result_indices` of `base`.
 pub(super) fn apply_shifts(
     shifts: &Shifts,
-    slopes: &SlopeTable,
+    (slopes, cache): (&Arc<SlopeTable>, &SlopeCache),
     base: &mut Groups,
     result_indices: &[usize],
 ) -> SqlResult<()> {
     // For each group, one more than its index in `group_indices`, or 0.
     let mut positions = vec![0_u32; base.group_count];
     let (mut group_indices, mut sums) = (Vec::new(), vec![Vec::new(); result_indices.len()]);
-    slopes.visit_entries(
-        shifts.iter().map(|&(hash, _)| hash),
+    cache.visit_entries(
+        slopes,
+        &shifts.iter().map(|&(hash, _)| hash).collect_vec(),
         |shift_index, group_index, slopes| {
             if positions[group_index] == 0 {
                 group_indices.push(group_index as u32);
@@ -83,8 +87,13 @@ pub(super) fn compute_effect(
     Ok(Some(effect))
 }
 
+#[inline]
 fn add_product(sum: i128, slope: i128, shift: i128) -> SqlResult<i128> {
-    let result = slope.checked_mul(shift).and_then(|product| product.checked_add(sum));
+    let product = match (i64::try_from(slope), i64::try_from(shift)) {
+        (Ok(slope), Ok(shift)) => Some(i128::from(slope) * i128::from(shift)),
+        _ => slope.checked_mul(shift),
+    };
+    let result = product.and_then(|product| product.checked_add(sum));
     result.ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "sum out of range"))
 }
 

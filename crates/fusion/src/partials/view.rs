@@ -18,6 +18,7 @@ use super::aggregation::ViewProgram;
 use super::discards::{DiscardCounts, DiscardReason};
 use super::partial::{Label, MatchedPartial, Partial};
 use super::slope_collector::TABLE_BYTES_PER_ROW;
+use super::slope_table::SlopeTable;
 use super::{PartialAggregates, PartialSummary};
 use crate::specification::ScanSpecification;
 
@@ -189,6 +190,10 @@ impl View {
             uses_file: partial.uses_file(),
         };
         self.state.lock().list_partials().map(summarize_partial).collect()
+    }
+
+    pub fn list_slope_tables(&self) -> Vec<Arc<SlopeTable>> {
+        self.state.lock().list_partials().filter_map(|partial| partial.slopes.clone()).collect()
     }
 
     pub fn get_build_count(&self) -> usize {

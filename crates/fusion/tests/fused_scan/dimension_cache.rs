@@ -257,6 +257,28 @@ async fn spilled_blocks_return_to_memory_once_it_has_room() {
     fixture.cluster.shutdown().await;
 }
 
+/// The limit takes only the hashes from the blocks, so each changed key would be searched in their dictionaries.
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_no_query_scans_move_to_the_file_while_keys_change() {
+    let mut fixture = start_with_dictionaries(150_000, 4001).await;
+    compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
+    fixture.limit_dimension_caches(400_000);
+    for price in 0.. {
+        assert!(price < 200, "expected spilled blocks");
+        let updates =
+            (0..600).map(|rank| build_update(build_item_id(rank), 2, Value::Decimal(price)));
+        let mutation = build_mutation(&fixture, "items", updates.collect());
+        let token = fixture.cluster.commit_visibly(vec![mutation]).await;
+        fixture.runner.read_plan.cut.join(&token);
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        if fixture.count_spilled_blocks() > 0 {
+            break;
+        }
+    }
+    compare_with_uncached(&fixture, QUERIES[1], Mode::SendKeys).await;
+    fixture.cluster.shutdown().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_join_is_exact_through_relays_and_collectors() {
     check_random_history(39, 4).await;

@@ -459,6 +459,12 @@ impl Replication {
         _ = self.send_request(Request::SetFetchedDdl(commits)).await;
     }
 
+    /// Makes this node publish its small commits `delay` after the replicas have received them, unless a
+    /// client waits for their visibility. Derived state can then be updated before any query needs it.
+    pub async fn set_publication_delay(&self, delay: Duration) {
+        _ = self.send_request(Request::SetPublicationDelay(delay)).await;
+    }
+
     /// Makes the existing files of the commit log disappear once their commits are released. It
     /// blocks while the log is being written.
     pub fn retire_log_files(&self) {

@@ -45,6 +45,8 @@ pub(super) struct Context {
     pub rate_limiter: RateLimiter,
     /// The unit of the sizes of transfers and queues, in bytes.
     pub buffer_size: u64,
+    /// The time between the end of a push and the publication of its commits.
+    pub publication_delay: Duration,
     pub random: Xoshiro256PlusPlus,
     pub actions: Vec<Action>,
     /// Messages from this node to itself.
@@ -78,6 +80,7 @@ impl Context {
             client_routes: ClientRoutes::new(node, &topology, options.min_routed_node_count),
             rate_limiter: RateLimiter::new(options),
             buffer_size: options.compute_buffer_size(),
+            publication_delay: Duration::ZERO,
             topology,
             random,
             actions: Vec::new(),

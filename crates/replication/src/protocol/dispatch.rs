@@ -68,6 +68,10 @@ impl Protocol {
                 self.visibility.fetched_ddl = Some(commits);
                 context.send_response(id, Ok(Response::Finished));
             }
+            Request::SetPublicationDelay(delay) => {
+                context.publication_delay = delay;
+                context.send_response(id, Ok(Response::Finished));
+            }
             Request::WaitForCut { partition, vector, timeout } => {
                 self.cut_waiters.add_waiter(context, id, (partition, &vector), timeout, None);
             }
@@ -130,9 +134,7 @@ impl Protocol {
                     let is_unpublished =
                         !self.gossiper.get_frontier().covers_commit(CommitId { origin, sequence });
                     let holder = self.holders.get_mut(&origin).filter(|_| is_unpublished);
-                    if let Some(pusher) = holder.and_then(|holder| holder.pusher.as_mut()) {
-                        pusher.expedite_round();
-                    }
+                    holder.into_iter().for_each(|holder| holder.expedite_publication(sequence));
                 }
                 self.visibility.add_waiter(context, id, vector, timeout);
             }

@@ -99,6 +99,7 @@ pub enum Request {
     ConfirmFrontier(ConfirmationRequest),
     SetTransactionBound(VersionVector),
     SetFetchedDdl(VersionVector),
+    SetPublicationDelay(Duration),
     WaitUntilVisible {
         vector: VersionVector,
         timeout: Duration,

@@ -4,7 +4,7 @@
 //! copy keeps being released. Otherwise it asks the origin's node, and takes over unless that node
 //! answers that it pushes. Pushing and publishing are idempotent, so several holders may do both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -49,6 +49,30 @@ pub(super) struct OriginPublisher {
     /// A sequence that awaits its publication, when that is overdue, and the cluster time at
     /// which the wait began.
     awaited_publication: Option<(u64, Duration, u64)>,
+    delayed_sequences: DelayedSequences,
+}
+
+/// Applies [`Context::publication_delay`] to the sequences that have been pushed.
+#[derive(Default)]
+struct DelayedSequences {
+    /// The highest that needs no further delay.
+    due_sequence: u64,
+    /// Higher ones in ascending order, each with the end of its delay.
+    pending: VecDeque<(u64, Duration)>,
+}
+
+impl DelayedSequences {
+    /// Returns the highest sequence up to `pushed` whose delay has ended.
+    fn find_due_sequence(&mut self, context: &mut Context, pushed: u64) -> u64 {
+        if pushed > self.pending.back().map_or(self.due_sequence, |&(sequence, _)| sequence) {
+            self.pending.push_back((pushed, context.now + context.publication_delay));
+        }
+        while let Some((sequence, _)) = self.pending.pop_front_if(|(_, time)| context.is_due(*time))
+        {
+            self.due_sequence = self.due_sequence.max(sequence);
+        }
+        pushed.min(self.due_sequence)
+    }
 }
 
 /// A reply that may still be on its way. Its replica repeats the demand meanwhile.
@@ -76,6 +100,7 @@ impl OriginPublisher {
             unreadable_sequence: 0,
             awaited_dependency: None,
             awaited_publication: None,
+            delayed_sequences: DelayedSequences::default(),
         }
     }
 
@@ -92,6 +117,13 @@ impl OriginPublisher {
     /// Makes a mirror ask the origin's node at once, because that node has restarted.
     pub fn expedite_request(&mut self) {
         self.request_time = Duration::ZERO;
+    }
+
+    /// Pushes and publishes the commits up to `sequence` without delay.
+    pub fn expedite_publication(&mut self, sequence: u64) {
+        let (due_sequence, end) = (&mut self.delayed_sequences.due_sequence, self.held.get_end());
+        *due_sequence = sequence.min(end).max(*due_sequence);
+        self.pusher.iter_mut().for_each(Pusher::expedite_round);
     }
 
     pub fn handle_origin_reply(&mut self, context: &Context, is_pushing: bool) {
@@ -316,6 +348,9 @@ impl OriginPublisher {
             || self.can_raise_seal;
         let pusher = self.pusher.as_ref().filter(|_| is_new && end > published)?;
         let mut sequence = end.min(pusher.find_pushed_sequence(context, published)?);
+        if !context.publication_delay.is_zero() && Lane::of_origin(self.origin) == Lane::Live {
+            sequence = self.delayed_sequences.find_due_sequence(context, sequence);
+        }
         if let Some((last_sequence, dependency)) = missing_dependency
             && last_sequence < sequence
         {

@@ -127,6 +127,7 @@ pub(super) fn choose_unspilled_blocks(
     let outdated_ids = contents.spilled.list_outdated_blocks();
     let outdated =
         spilled.extract_if(.., |source| outdated_ids.contains(&source.get_block_id())).collect();
+    spilled.retain(|source| !dimension.is_idle(source.get_block_id(), source.estimate_key_count()));
     sort_by_frequency(dimension, &mut spilled);
     // A block that exceeded its estimate would displace another, which would then return in turn.
     let column_count = WIDEST_VALUE_FACTOR * dimension.list_columns().len();

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rumordb_execution::Executor;
 use rumordb_storage::CutRange;
 use rumordb_types::{Cut, SqlResult, TableId, TableSchema, VersionVector};
+use tokio::sync::broadcast;
 
 use super::gather::{RowCaller, prefers_key_reads};
 use super::history_protocol::{HISTORY_PROTOCOL_VERSION, HistoryResponse};
@@ -22,7 +23,7 @@ use super::table_history::TableHistory;
 
 /// The time after which a history that no request uses is discarded.
 const RETENTION_PERIOD: Duration = Duration::from_secs(30);
-/// The time after a task's request for which further ones are expected.
+/// The time after a query's request for which further ones are expected.
 const QUERY_PERIOD: Duration = Duration::from_secs(120);
 /// The time for which the last response serves further requests.
 const RESPONSE_RETENTION_PERIOD: Duration = Duration::from_secs(1);
@@ -30,15 +31,55 @@ const RESPONSE_RETENTION_PERIOD: Duration = Duration::from_secs(1);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a request waits for a shared call. It outlasts the replacement of two relays.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(800);
+const MAX_QUEUED_CHANGE_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Histories {
     tables: Mutex<HashMap<TableId, TableEntry>>,
     batcher: Arc<RequestBatcher>,
-    /// When a task last made a request.
+    changed_keys: ChangeSender,
+    /// When a query last made a request.
     query_time: Mutex<Option<Instant>>,
-    /// The number of the tasks' requests, by [`RowSource`].
+    /// The number of the queries' requests, by [`RowSource`].
     request_counts: [AtomicU64; SOURCE_LABELS.len()],
+}
+
+/// Keys of `table` whose rows have just changed at their owners.
+pub(crate) struct ChangedKeys {
+    pub table: TableId,
+    /// Ascending.
+    pub hashes: Vec<u64>,
+}
+
+struct ChangeSender(broadcast::Sender<Arc<ChangedKeys>>);
+
+impl Default for ChangeSender {
+    fn default() -> Self {
+        Self(broadcast::Sender::new(MAX_QUEUED_CHANGE_COUNT))
+    }
+}
+
+/// Returns a receiver of the changes that this node learns of. One that falls behind misses some.
+pub(crate) fn subscribe_to_changed_keys(
+    executor: &Executor,
+) -> broadcast::Receiver<Arc<ChangedKeys>> {
+    executor.get_node_state::<Histories>().changed_keys.0.subscribe()
+}
+
+/// Returns the ascending hashes of some keys of `table` that have a commit outside `cut`.
+pub(crate) fn list_later_changes(
+    executor: &Executor,
+    table: TableId,
+    cut: &VersionVector,
+) -> Vec<u64> {
+    let histories = executor.get_node_state::<Histories>();
+    let entries = histories.tables.lock();
+    let history = entries.get(&table).and_then(|entry| entry.history.as_ref());
+    history.map_or_else(Vec::new, |history| {
+        let mut range = CutRange::from_cut(cut);
+        range.ceiling.join(&history.range.ceiling);
+        history.list_changed_keys(&range)
+    })
 }
 
 /// What has answered a request.
@@ -78,7 +119,7 @@ impl Histories {
         SOURCE_LABELS.into_iter().zip(counts).collect()
     }
 
-    /// Returns whether a task has made a request so recently that another will probably follow.
+    /// Returns whether a query has made a request so recently that another will probably follow.
     pub fn has_served_query(&self) -> bool {
         self.query_time.lock().is_some_and(|time| time.elapsed() < QUERY_PERIOD)
     }
@@ -171,8 +212,18 @@ impl Histories {
         for TableRequest { schema, .. } in &request.tables {
             let Some(entry) = entries.get_mut(&schema.id) else { continue };
             let is_current = has_columns(schema, &entry.schema);
-            if is_current && !result.as_ref().is_ok_and(|response| entry.merge_response(response)) {
-                entry.failure_time = Some(Instant::now());
+            match result
+                .as_ref()
+                .ok()
+                .filter(|_| is_current)
+                .and_then(|response| entry.merge_response(response))
+            {
+                Some(hashes) if hashes.is_empty() => {}
+                Some(hashes) => {
+                    _ = self.changed_keys.0.send(ChangedKeys { table: schema.id, hashes }.into());
+                }
+                None if is_current => entry.failure_time = Some(Instant::now()),
+                None => {}
             }
         }
         result
@@ -184,14 +235,14 @@ impl TableEntry {
         self.failure_time.is_some_and(|time| time.elapsed() < FAILURE_BACKOFF)
     }
 
-    /// Returns whether there is a history afterwards.
-    fn merge_response(&mut self, response: &HistoryResponse) -> bool {
+    /// Returns the keys that have changed, or `None` if there is no history afterwards.
+    fn merge_response(&mut self, response: &HistoryResponse) -> Option<Vec<u64>> {
         let mut history = (self.history.take())
             .unwrap_or_else(|| TableHistory::new(Arc::clone(&self.schema), &response.range.floor));
-        let histories = response.find_table(self.schema.id);
-        let merged = histories.and_then(|table| history.merge_histories(table, &response.range));
-        self.history = merged.map(|()| history);
-        self.history.is_some()
+        let histories = response.find_table(self.schema.id)?;
+        let changed_keys = history.merge_histories(histories, &response.range)?;
+        self.history = Some(history);
+        Some(changed_keys)
     }
 }
 
@@ -216,7 +267,7 @@ impl RowCaller {
         self.gather_rows(request).await
     }
 
-    /// Answers `request` from the node's histories, if they can. The response can have further columns.
+    /// Answers a query's `request` from the node's histories, if they can. The response can have further columns.
     pub(super) async fn read_histories(&self, request: &RowRequest) -> Option<RowResponse> {
         let result = self.read_histories_up_to(request, None).await;
         if self.environment.is_some() {
@@ -228,7 +279,7 @@ impl RowCaller {
         result.map(|(response, _)| response)
     }
 
-    /// Does the same, and first tries to extend the histories to the commits of `upcoming`.
+    /// Does the same for any caller, and first tries to extend the histories to the commits of `upcoming`.
     pub(super) async fn read_histories_up_to(
         &self,
         request: &RowRequest,

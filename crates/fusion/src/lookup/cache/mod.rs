@@ -54,6 +54,7 @@ mod table_history;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+pub(crate) use histories::{ChangedKeys, list_later_changes, subscribe_to_changed_keys};
 pub(crate) use reader::CacheReader;
 pub(crate) use row_reader::{
     Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, MISSING_LABEL_STATE,

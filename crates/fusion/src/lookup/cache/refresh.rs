@@ -30,6 +30,8 @@ use super::state::{
 /// The time between two advances of the label, and between two rounds while no query would wait for a relay.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// The time that such rounds get between the arrival of a commit at its replicas and its visibility.
+const PUBLICATION_DELAY: Duration = Duration::from_millis(150);
 /// The time for which the rounds try to extend the histories to the last commits of the replicas.
 const MAX_UPCOMING_AGE: Duration = Duration::from_secs(1);
 /// The pause before a step of the backfill, after the previous one or a query's large fetch.
@@ -109,7 +111,7 @@ impl UpcomingCommits {
 
 pub(super) async fn refresh_periodically(executor: Weak<Executor>) {
     let (mut upcoming, mut interval) = (UpcomingCommits::default(), REFRESH_INTERVAL);
-    let mut advance_time = Instant::now();
+    let (mut advance_time, mut publication_delay) = (Instant::now(), None);
     loop {
         // The nodes start their rounds at the same wall-clock times, so that a relay combines their calls.
         let phase =
@@ -120,19 +122,18 @@ pub(super) async fn refresh_periodically(executor: Weak<Executor>) {
         if advances_label {
             advance_time = Instant::now();
         }
-        interval = choose_interval(&executor);
+        let expects_queries = uses_relays(&executor.get_network().get_layout())
+            && executor.get_node_state::<Histories>().has_served_query();
+        interval = if expects_queries { SHORT_REFRESH_INTERVAL } else { REFRESH_INTERVAL };
+        let delay = if expects_queries { PUBLICATION_DELAY } else { Duration::ZERO };
+        if publication_delay.replace(delay) != Some(delay) {
+            executor.get_replication().set_publication_delay(delay).await;
+        }
         let upcoming = upcoming.update_vector(&executor);
         if let Err(error) = run_round(executor, upcoming, advances_label).await {
             tracing::debug!(%error, "cannot refresh the cached dimension columns");
         }
     }
-}
-
-/// Returns the time until the next round.
-fn choose_interval(executor: &Executor) -> Duration {
-    let is_urgent = uses_relays(&executor.get_network().get_layout())
-        && executor.get_node_state::<Histories>().has_served_query();
-    if is_urgent { SHORT_REFRESH_INTERVAL } else { REFRESH_INTERVAL }
 }
 
 /// Without `advances_label`, the existing blocks stay at their cuts.

@@ -180,12 +180,18 @@ impl RowReader {
         request: RowRequest,
         audience: Audience,
     ) -> SqlResult<RowResponse> {
-        match (self.0.read_histories(&request).await, audience) {
-            (Some(response), _) => Ok(response),
-            (None, Audience::Query) => self.gather_for_query(request).await,
-            (None, Audience::Cut) => {
-                self.0.gather_through_relay(&request, Some(QueryId::from_cut(&request.cut))).await
-            }
+        match audience {
+            Audience::Query => match self.0.read_histories(&request).await {
+                Some(response) => Ok(response),
+                None => self.gather_for_query(request).await,
+            },
+            Audience::Cut => match self.0.read_histories_up_to(&request, None).await {
+                Some((response, _)) => Ok(response),
+                None => {
+                    let query = QueryId::from_cut(&request.cut);
+                    self.0.gather_through_relay(&request, Some(query)).await
+                }
+            },
         }
     }
 

@@ -38,6 +38,12 @@ const MAX_FAILURE_COUNT: usize = 8;
 const MAX_BACKOFF_EXPONENT: u32 = 5;
 /// How long queries that need memory wait for the writing of blocks. Further blocks are dropped.
 const RECLAIM_SPILL_TIMEOUT: Duration = Duration::from_millis(250);
+/// A block is *idle* once more keys have changed since its last scan than this share of its own, as a divisor,
+/// and than the second number. Their search in its stored dictionary has then cost about one read of all of it.
+const IDLE_CHANGE_DIVISOR: usize = 512;
+const MIN_IDLE_CHANGE_COUNT: usize = 1024;
+/// One eviction writes at most this many idle blocks, so that it delays no refresh.
+const MAX_IDLE_SPILL_COUNT: usize = 1;
 const ESTIMATED_BYTES_PER_VALUE: usize = 4;
 
 /// The id of a segment of a fact table, and its column of keys.
@@ -86,6 +92,10 @@ struct DimensionState {
     references: HashMap<(TableId, ColumnId), Arc<TableSchema>>,
     /// How often queries have needed each block, whether or not it exists.
     frequencies: HashMap<BlockId, Frequency>,
+    /// The number of changed keys that the blocks have received.
+    change_count: usize,
+    /// That number at the last scan of each block, or at its first change.
+    scan_change_counts: HashMap<BlockId, usize>,
     last_use_time: Option<Instant>,
     /// The number of consecutive responses that have lacked changes.
     failure_count: usize,
@@ -251,7 +261,14 @@ impl DimensionCache {
             true => choose_spills(capacity, &usages),
             false => choose_evictions(capacity, &usages),
         };
-        for (dimension, id, _) in evictions.dropped_blocks.iter().map(|&index| &blocks[index]) {
+        // The changes of a spilled block only enter a log.
+        let mut idle_indices = (blocks.iter())
+            .positions(|(dimension, id, _)| dimension.has_idle_searches(*id))
+            .take(MAX_IDLE_SPILL_COUNT)
+            .collect_vec();
+        idle_indices.retain(|_| self.can_spill());
+        let dropped_indices = evictions.dropped_blocks.iter().chain(&idle_indices);
+        for (dimension, id, _) in dropped_indices.map(|&index| &blocks[index]) {
             let file = self.spill_file.get().filter(|_| start_time.elapsed() < spill_timeout);
             if let Some((file, block)) = file.zip(dimension.evict_block(*id, file.is_some()))
                 && let Err(error) = file.write_block(&block)
@@ -392,8 +409,25 @@ impl CachedDimension {
 
     /// Records that a query has needed the blocks with `ids`.
     pub fn record_uses(&self, ids: impl Iterator<Item = BlockId>) {
-        let (frequencies, now) = (&mut self.state.lock().frequencies, Instant::now());
-        ids.for_each(|id| frequencies.entry(id).or_insert(Frequency::new(now)).record_scan(now));
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        for id in ids {
+            state.frequencies.entry(id).or_insert(Frequency::new(now)).record_scan(now);
+            state.scan_change_counts.insert(id, state.change_count);
+        }
+    }
+
+    /// Returns whether the block with `id` and `key_count` keys is idle.
+    pub fn is_idle(&self, id: BlockId, key_count: usize) -> bool {
+        let state = &mut *self.state.lock();
+        let scan_change_count = *state.scan_change_counts.entry(id).or_insert(state.change_count);
+        state.change_count - scan_change_count
+            > MIN_IDLE_CHANGE_COUNT.max(key_count / IDLE_CHANGE_DIVISOR)
+    }
+
+    /// Returns whether the block with `id` is idle, and searches its stored dictionary for each change.
+    fn has_idle_searches(&self, id: BlockId) -> bool {
+        let keys = self.state.lock().contents.blocks.get(&id).map(|block| Arc::clone(&block.keys));
+        keys.is_some_and(|keys| keys.get_hashes().is_none() && self.is_idle(id, keys.get_count()))
     }
 
     /// Returns `None` if no query has needed the block with `id`.
@@ -404,7 +438,9 @@ impl CachedDimension {
 
     /// Forgets the uses of all blocks but those with `ids`.
     pub fn retain_frequencies(&self, ids: &HashSet<BlockId>) {
-        self.state.lock().frequencies.retain(|id, _| ids.contains(id));
+        let mut state = self.state.lock();
+        state.frequencies.retain(|id, _| ids.contains(id));
+        state.scan_change_counts.retain(|id, _| ids.contains(id));
     }
 
     pub fn record_scan(&self) {
@@ -471,8 +507,8 @@ impl CachedDimension {
             .into_iter()
             .map(|(id, keys)| (id, keys.find_entries(&changes.hashes)))
             .collect();
-        let DimensionState { contents, failure_count, .. } = &mut *self.state.lock();
-        *failure_count = 0;
+        let DimensionState { contents, failure_count, change_count, .. } = &mut *self.state.lock();
+        (*failure_count, *change_count) = (0, *change_count + changes.hashes.len());
         if let Some(label) = contents.label.as_mut().filter(|label| range.contains_range(label)) {
             contents.blocks.retain(|id, block| {
                 let entries = found_entries.remove(id);
