@@ -16,6 +16,7 @@ mod partials;
 mod physical;
 mod resources;
 mod rewrite;
+mod saved_records;
 mod scan;
 mod sharing;
 mod sink;
@@ -33,7 +34,7 @@ pub use lookup::{
 pub use node::FusedScanNode;
 pub use partials::{
     PartialAggregates, PartialSummary, count_discarded_aggregates, count_partial_aggregates,
-    list_aggregated_tables, list_view_values, start_partial_aggregates,
+    count_saved_aggregates, list_aggregated_tables, list_view_values, start_partial_aggregates,
     summarize_partial_aggregates,
 };
 pub use physical::FusionCodec;

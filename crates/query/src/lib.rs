@@ -19,7 +19,7 @@ pub use distribute::{Thresholds, is_repeatable};
 pub use engine::{DeferredQuery, QueryEngine, QueryOutput, QueryRequest};
 pub use rumordb_fusion::{
     count_dimension_requests, count_discarded_aggregates, count_partial_aggregates,
-    restore_dimension_cache, save_dimension_cache,
+    count_saved_aggregates, restore_dimension_cache, save_dimension_cache,
 };
 pub use settings::{JoinStrategy, PartialAggregates, QuerySettings, ShuffleScope};
 pub use stored_table::{StoredTable, find_table_schema};

@@ -142,6 +142,11 @@ impl Collector for NodeCollector {
                 rumordb_query::count_partial_aggregates(&self.0) as u64,
             ),
             (
+                "saved_aggregates",
+                "Partial aggregates of segments that this process has written to a file",
+                rumordb_query::count_saved_aggregates(&self.0) as u64,
+            ),
+            (
                 "query_memory_bytes",
                 "Memory reserved by queries",
                 self.0.get_memory_pool().reserved() as u64,

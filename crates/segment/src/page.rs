@@ -81,6 +81,8 @@ pub struct PageSource {
     pub length: u64,
     medium: Medium,
     pub cache: Option<Arc<PageCache>>,
+    /// The result of [`crate::Segment::compute_digest`].
+    pub digest: OnceLock<u64>,
     pub index_files: OnceLock<Box<dyn IndexFiles>>,
     /// The entries that were loaded into `cache`. They leave it with the segment.
     loaded_keys: Mutex<HashSet<CacheKey>>,
@@ -119,6 +121,7 @@ impl PageSource {
             length,
             medium,
             cache,
+            digest: OnceLock::new(),
             index_files: OnceLock::new(),
             loaded_keys: Mutex::default(),
         }

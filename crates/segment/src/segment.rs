@@ -8,6 +8,7 @@ use arrow::array::{ArrayRef, new_null_array};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rumordb_filesystem::File;
+use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ColumnId, ColumnType, SqlError, SqlResult, TableSchema};
 use serde::{Deserialize, Serialize};
 
@@ -152,6 +153,16 @@ impl Segment {
     /// Returns an id that is unique within this process, for use as a cache key.
     pub fn get_id(&self) -> u64 {
         self.source.id
+    }
+
+    /// Returns a hash of the stored columns, which is equal in each process.
+    pub fn compute_digest(&self) -> u64 {
+        *self.source.digest.get_or_init(|| {
+            let columns = self.schema.columns.iter().zip(&self.columns);
+            let stored = columns.filter(|(_, column)| column.get_source().id == self.source.id);
+            let words = stored.flat_map(|((id, _), column)| [id.0, column.compute_digest()]);
+            hash_bytes(&Vec::from_iter(words.flat_map(u64::to_le_bytes)))
+        })
     }
 
     /// Returns an index of `column` that a reader derives from this segment and possibly others.

@@ -15,6 +15,7 @@ use rumordb_filesystem::{File, FileSystem};
 use rumordb_segment::IndexFiles;
 use rumordb_types::SqlResult;
 
+use crate::aggregate_files::AggregateFileId;
 use crate::files::{FileId, FileStore, IncrementallySyncedFile, convert_read_error};
 use crate::storage::Storage;
 
@@ -26,7 +27,11 @@ const MAX_OPEN_FILE_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum DerivedFileId {
     /// The index of a column of the segment file with `segment_number`.
-    Index { segment_number: u64, column_index: usize },
+    Index {
+        segment_number: u64,
+        column_index: usize,
+    },
+    Aggregate(AggregateFileId),
 }
 
 #[derive(Debug)]
@@ -55,8 +60,12 @@ pub(crate) struct SegmentIndexFiles {
 
 impl DerivedFileId {
     fn build_path(self) -> PathBuf {
-        let Self::Index { segment_number, column_index } = self;
-        Path::new(DIRECTORY).join(format!("{segment_number:012}-{column_index}.index"))
+        Path::new(DIRECTORY).join(match self {
+            Self::Index { segment_number, column_index } => {
+                format!("{segment_number:012}-{column_index}.index")
+            }
+            Self::Aggregate(id) => id.format_name(),
+        })
     }
 
     fn build_temporary_path(self) -> PathBuf {
@@ -64,7 +73,10 @@ impl DerivedFileId {
     }
 
     fn parse_name(name: &str) -> Option<Self> {
-        let (segment_number, column_index) = name.strip_suffix(".index")?.split_once('-')?;
+        let Some(stem) = name.strip_suffix(".index") else {
+            return AggregateFileId::parse_name(name).map(Self::Aggregate);
+        };
+        let (segment_number, column_index) = stem.split_once('-')?;
         Some(Self::Index {
             segment_number: segment_number.parse().ok()?,
             column_index: column_index.parse().ok()?,
@@ -88,7 +100,11 @@ impl DerivedFiles {
         }
     }
 
-    fn open_file(&self, id: DerivedFileId) -> SqlResult<Arc<dyn File>> {
+    pub fn has_file(&self, id: DerivedFileId) -> bool {
+        self.finished_files.lock().last_uses.contains_key(&id)
+    }
+
+    pub fn open_file(&self, id: DerivedFileId) -> SqlResult<Arc<dyn File>> {
         let mut finished = self.finished_files.lock();
         let use_number = finished.record_use(id);
         if let Some(file) = finished.handles.get(&id) {
@@ -108,16 +124,16 @@ impl DerivedFiles {
     }
 
     /// Creates or replaces the file `id` with `write`, if `is_due` holds and no other call is writing it.
-    /// A concurrent [`Self::remove_files`] either precedes `is_due`, or removes the result.
-    fn write_file(
+    /// Returns whether it has. A concurrent [`Self::remove_files`] either precedes `is_due`, or removes the result.
+    pub fn write_file(
         &self,
         id: DerivedFileId,
         is_due: impl FnOnce() -> bool,
         write: impl FnOnce(Arc<dyn File>) -> SqlResult<()>,
-    ) -> SqlResult<()> {
+    ) -> SqlResult<bool> {
         let (mut unfinished_ids, path) = (self.unfinished_ids.lock(), id.build_temporary_path());
         if unfinished_ids.contains(&id) || !is_due() {
-            return Ok(());
+            return Ok(false);
         }
         self.file_system.create_directory(Path::new(DIRECTORY))?;
         let file = IncrementallySyncedFile::wrap_file(self.file_system.create_file(&path)?);
@@ -134,11 +150,12 @@ impl DerivedFiles {
         finished.record_use(id);
         let replaced_handle = finished.handles.remove(&id);
         drop((finished, unfinished_ids, replaced_handle));
-        Ok(self.file_system.sync_directory(Path::new(DIRECTORY))?)
+        self.file_system.sync_directory(Path::new(DIRECTORY))?;
+        Ok(true)
     }
 
     /// Removes the files, finished or not, for which `is_obsolete` holds.
-    fn remove_files(&self, is_obsolete: impl Fn(DerivedFileId) -> bool) {
+    pub fn remove_files(&self, is_obsolete: impl Fn(DerivedFileId) -> bool) {
         let unfinished_ids = self.unfinished_ids.lock();
         for id in unfinished_ids.iter().filter(|&&id| is_obsolete(id)) {
             self.remove_path(&id.build_temporary_path());
@@ -152,7 +169,7 @@ impl DerivedFiles {
         }
     }
 
-    fn list_files(&self) -> Vec<DerivedFileId> {
+    pub fn list_files(&self) -> Vec<DerivedFileId> {
         self.finished_files.lock().last_uses.keys().copied().collect()
     }
 
@@ -188,7 +205,7 @@ impl SegmentIndexFiles {
 
 impl IndexFiles for SegmentIndexFiles {
     fn has_file(&self, column_index: usize) -> bool {
-        self.files.finished_files.lock().last_uses.contains_key(&self.build_id(column_index))
+        self.files.has_file(self.build_id(column_index))
     }
 
     fn open_file(&self, column_index: usize) -> SqlResult<Arc<dyn File>> {
@@ -204,7 +221,7 @@ impl IndexFiles for SegmentIndexFiles {
         let is_due = || {
             !self.has_file(column_index) && self.files.file_system.open_file(&segment_path).is_ok()
         };
-        self.files.write_file(self.build_id(column_index), is_due, write)
+        self.files.write_file(self.build_id(column_index), is_due, write).map(drop)
     }
 
     fn remove_file(&self, column_index: usize) {
@@ -216,8 +233,9 @@ impl FileStore {
     /// Removes the indexes of the segment files that no longer exist.
     pub fn remove_orphaned_indexes(&self) {
         let stored_files = LazyCell::new(|| self.list_files().unwrap_or_default());
-        self.derived_files.remove_files(|DerivedFileId::Index { segment_number, .. }| {
-            stored_files.binary_search(&FileId::Segment(segment_number)).is_err()
+        self.derived_files.remove_files(|id| {
+            matches!(id, DerivedFileId::Index { segment_number, .. }
+                if stored_files.binary_search(&FileId::Segment(segment_number)).is_err())
         });
     }
 }

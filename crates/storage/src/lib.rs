@@ -14,6 +14,7 @@
 //! (`maintenance`, `manifest`), and removes expired and deleted rows (`expiry`, `erasure`). No thread
 //! outlives a call, and the crate reaches files and time only through its parameters.
 
+mod aggregate_files;
 mod blocks;
 mod cache_file;
 mod changed_keys;
@@ -71,6 +72,7 @@ mod versions;
 mod void_ddl;
 mod write_summary;
 
+pub use aggregate_files::AggregateFile;
 pub use blocks::{BlockBuilder, build_blocks};
 pub use cache_file::{CacheFile, CachedBytes};
 pub use changed_rows::{AlternativeRow, ChangedRows, CutRange, SequenceBounds};

@@ -78,6 +78,7 @@ impl Storage {
     /// Performs one checkpoint or batch of merges, and returns false if none was due. After an error
     /// none is due for a few seconds.
     pub fn run_maintenance(&self) -> SqlResult<bool> {
+        self.remove_erased_aggregates();
         self.evict_derived_files();
         let mut maintenance = self.maintenance.lock();
         let now = self.clock.get_unix_microseconds();

@@ -26,7 +26,7 @@ use super::affine_output::AffineOutput;
 use super::definition::{Definition, Predicate};
 use super::dimensions::DimensionProgram;
 use super::linear_sum::LinearFunction;
-use crate::scan::{IntegerExpression, Program, VectorReader};
+use crate::scan::{Encoding, IntegerExpression, Program, VectorReader};
 use crate::sink::{BATCH_ROW_COUNT, find_or_append};
 use crate::specification::{Expression, Reduction, ScanSpecification};
 
@@ -126,6 +126,10 @@ impl ViewProgram {
 
     pub fn count_keys(&self) -> usize {
         self.keys.len()
+    }
+
+    pub fn list_key_encodings(&self) -> impl Iterator<Item = &Encoding> {
+        self.keys.iter().map(|key| &key.encoding)
     }
 
     pub fn count_results(&self) -> usize {

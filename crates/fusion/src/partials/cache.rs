@@ -23,7 +23,7 @@ use crate::specification::ScanSpecification;
 const MEMORY_LIMIT_DIVISOR: usize = 12;
 /// The share of the capacity that one view may fill, as a divisor.
 const VIEW_SHARE_DIVISOR: usize = 3;
-const MAX_VIEW_COUNT: usize = 512;
+pub(super) const MAX_VIEW_COUNT: usize = 512;
 /// The time after which a view that serves no query is discarded.
 pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(3600);
 /// The same for a view that has never served one on this node, and that no task has opened.
@@ -42,13 +42,19 @@ pub(super) struct ViewCache {
     pub searches: SearchCache,
 }
 
-#[derive(PartialEq, Eq, Hash)]
-struct ViewKey {
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct ViewKey {
     /// It includes the columns that it reads, so a query never meets a view from before a change of those.
     specification: ScanSpecification,
-    partition: PartitionId,
+    pub partition: PartitionId,
     /// The number of erasures in the cuts of its tasks. So no view outlives an erasure.
-    erasure_count: usize,
+    pub erasure_count: usize,
+}
+
+impl ViewKey {
+    pub fn new(view: &ScanSpecification, partition: PartitionId, erasure_count: usize) -> Self {
+        Self { specification: normalize_view(view), partition, erasure_count }
+    }
 }
 
 impl ViewCache {
@@ -88,8 +94,7 @@ impl ViewCache {
         partition: PartitionId,
         erasure_count: usize,
     ) -> Arc<View> {
-        let key =
-            ViewKey { specification: normalize_view(specification), partition, erasure_count };
+        let key = ViewKey::new(specification, partition, erasure_count);
         let interner_limit = self.get_max_capacity() / VIEW_SHARE_DIVISOR;
         let create_view = || {
             Arc::new(View::new(
@@ -106,6 +111,10 @@ impl ViewCache {
 
     pub fn list_views(&self) -> Vec<Arc<View>> {
         self.views.lock().values().cloned().collect()
+    }
+
+    pub fn list_keyed_views(&self) -> Vec<(ViewKey, Weak<View>)> {
+        self.views.lock().iter().map(|(key, view)| (key.clone(), Arc::downgrade(view))).collect()
     }
 
     /// Discards views until the rest fits: first those that have served no query, such as a standby's.

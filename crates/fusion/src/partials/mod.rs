@@ -12,8 +12,8 @@
 //! `slopes`). The task then filters and merges the groups, and scans only the segments that have none (`reader`).
 //!
 //! A background task does the same on all replicas, so that labels stay recent and a replica can take
-//! over (`maintenance`). Views can be discarded at any time (`cache`), and after any error here the
-//! task scans. So only the scan reports an error.
+//! over (`maintenance`). Files carry views across a crash (`saved_views`, `saved_partial`).
+//! Views can be discarded at any time (`cache`), and after any error here the task scans. So only the scan reports an error.
 
 mod affected_rows;
 mod affine_output;
@@ -32,6 +32,8 @@ mod maintenance;
 mod merged_scan;
 mod partial;
 mod reader;
+mod saved_partial;
+mod saved_views;
 mod search_cache;
 mod slope_cache;
 mod slope_collector;
@@ -74,6 +76,8 @@ pub fn start_partial_aggregates(executor: &Arc<Executor>) {
     executor.spawn_background_task(executor.get_runtime(), maintenance::maintain_periodically);
     executor
         .spawn_background_task(executor.get_short_query_runtime(), slope_cache::read_slopes_ahead);
+    executor
+        .spawn_background_task(executor.get_background_runtime(), saved_views::save_periodically);
 }
 
 /// If `operator` is a scan that qualifies for partial aggregates, returns its table and then its dimensions.
@@ -102,6 +106,11 @@ pub fn summarize_partial_aggregates(executor: &Executor) -> Vec<PartialSummary> 
 /// Returns the number of segments that have a partial aggregate on this node, once for each view.
 pub fn count_partial_aggregates(executor: &Executor) -> usize {
     summarize_partial_aggregates(executor).iter().map(|summary| summary.member_count).sum()
+}
+
+/// Returns how many of those this process has also written to a file.
+pub fn count_saved_aggregates(executor: &Executor) -> usize {
+    executor.get_node_state::<saved_views::SavedViews>().count_segments()
 }
 
 /// Returns, for each reason, the number of segments whose partial aggregates this node has discarded.

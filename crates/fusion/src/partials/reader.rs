@@ -16,11 +16,12 @@ use super::build::{
     Build, MAX_MEMBER_COUNT, MIN_MERGED_COUNT, TRANSIENT_STATES, is_mergeable, run_build,
     start_replacements,
 };
-use super::cache::ViewCache;
+use super::cache::{ViewCache, ViewKey};
 use super::changes::ChangeReader;
 use super::correction::{Corrector, list_labels};
 use super::definition::{Definition, Lifting, is_supported};
 use super::partial::{MatchedPartial, count_rows, list_parts};
+use super::saved_views::SavedViews;
 use super::view::{Purpose, View};
 use crate::lookup::{Audience, CacheReader, MISSING_LABEL_STATE};
 use crate::scan::Program;
@@ -193,6 +194,9 @@ async fn load_partials(
     purpose: Purpose,
     environment: &Arc<TaskEnvironment>,
 ) -> Option<Vec<MatchedPartial>> {
+    if !view.is_restored() {
+        restore_view(view, parts, purpose, environment).await?;
+    }
     if !view.has_partials() && view.skip_build(purpose) {
         return None;
     }
@@ -275,6 +279,54 @@ async fn load_partials(
     Some(partials)
 }
 
+/// Gives `view` the partial aggregates of its file, at the task's cut. Returns `None` if that is impossible now.
+///
+/// Their labels can be old, and one with too many changes would fail all requests of its relay's batch.
+/// So no other task uses them before this one has corrected them by a call of its own.
+async fn restore_view(
+    view: &View,
+    parts: &[SnapshotPart],
+    purpose: Purpose,
+    environment: &Arc<TaskEnvironment>,
+) -> Option<()> {
+    let (executor, cut) = (environment.get_executor(), &environment.get_read_plan().cut);
+    let storage = executor.get_replication().get_storage();
+    let erasure_count = storage.count_erasures(view.partition, Some(&cut.vector)).ok()?;
+    let key = ViewKey::new(&view.specification, view.partition, erasure_count);
+    let saved = executor.get_node_state::<SavedViews>().find_view(&key, executor).await;
+    if saved.is_none() && !view.has_partials() {
+        view.mark_restored();
+        return Some(());
+    }
+    let unavailable_build_count = view.get_unavailable_build_count();
+    let _lock = environment.wait_for_shared_lock(view.acquire_lock(true)).await?;
+    if view.is_restored() {
+        return Some(());
+    } else if view.get_unavailable_build_count() != unavailable_build_count {
+        // The waiting tasks would otherwise repeat the timeouts of that attempt in turn.
+        return None;
+    } else if let Some(saved) = saved.filter(|_| !view.has_partials()) {
+        executor.get_node_state::<ViewCache>().has_room(view, purpose).then_some(())?;
+        saved.load_partials(view, parts, executor).ok()?;
+    }
+    let compiled = view.load_program().ok()?;
+    let correct_all = async {
+        let reader = ChangeReader::new(&compiled, environment, Audience::Task);
+        let mut corrector =
+            Corrector { view, compiled: &compiled, environment, is_locked: true, reader };
+        correct_stored_partials(&mut corrector, parts, purpose).await
+    };
+    let Some(corrected) = environment.run_shared_build(correct_all).await else {
+        view.record_unavailable_build();
+        return None;
+    };
+    for matched in corrected.failed {
+        view.remove_partial(&matched.partial, cut);
+    }
+    view.mark_restored();
+    Some(())
+}
+
 /// Corrects the stored partial aggregates of `parts` to the task's cut, and stores the results.
 /// Returns `None` after an error that says nothing about them, such as the timeout of an owner.
 async fn correct_stored_partials(
@@ -289,7 +341,7 @@ async fn correct_stored_partials(
     }
     // A task with the lock has already made its attempts.
     let retry_count = MAX_RETRY_COUNT.min(count_rows(list_parts(&stored)) / ROWS_PER_RETRY);
-    let mut retry_count = if corrector.is_locked { 0 } else { retry_count };
+    let mut retry_count = if corrector.is_locked && view.is_restored() { 0 } else { retry_count };
     let results = loop {
         let correct_all = async {
             corrector.reader.fetch_changes(&list_labels(&stored)).await?;

@@ -23,6 +23,8 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(4);
 const QUERY_PERIOD: Duration = Duration::from_secs(120);
 /// The share of the capacity of the views that the slopes may take, as a divisor.
 const CAPACITY_DIVISOR: usize = 16;
+/// So many missing keys usually follow a restart, when the kernel has not cached their pages.
+const MIN_PREFETCHED_KEY_COUNT: usize = 128;
 const ESTIMATED_BYTES_PER_KEY: usize = 128;
 
 #[derive(Default)]
@@ -74,6 +76,9 @@ impl SlopeCache {
             }
         }
         let missing_hashes = missing_indices.iter().map(|&index| hashes[index]);
+        if missing_indices.len() >= MIN_PREFETCHED_KEY_COUNT {
+            table.prefetch_pages(missing_hashes.clone());
+        }
         table.visit_entries(missing_hashes, |index, group_index, slopes| {
             visit(missing_indices[index], group_index, slopes)
         })

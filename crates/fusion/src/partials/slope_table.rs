@@ -3,15 +3,21 @@
 //! The slope of one key in one group is the sum of their *entries*, which are usually one. All entries of a key
 //! are in one page, so a changed price costs one read. The pages beyond a limit are in a cache file, and memory has only their first hashes.
 
+mod saved;
+
 use std::borrow::Cow;
 use std::mem::{replace, take};
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::{Mutex, RwLock};
 use rumordb_kernels::{map_values, zip_values};
 use rumordb_segment::{decode_hashes, encode_hashes, pack_frame, unpack_frame};
-use rumordb_storage::{CacheFile, CachedBytes};
+use rumordb_storage::CacheFile;
 use rumordb_types::{SqlError, SqlResult, SqlState};
+
+use self::saved::FilePage;
+pub(super) use self::saved::SlopeLocation;
 
 /// A page ends once it has this many keys or entries. It then has about 8 KiB.
 const PAGE_KEY_COUNT: usize = 1024;
@@ -29,6 +35,7 @@ pub(super) struct SlopeTable {
     result_count: usize,
     pages: Vec<StoredPage>,
     byte_count: usize,
+    saved_location: Mutex<Option<SlopeLocation>>,
 }
 
 /// Where the pages of a new table go.
@@ -49,7 +56,7 @@ struct StoredPage {
 
 enum PageBytes {
     Memory(Box<[u8]>),
-    File(CachedBytes),
+    File(RwLock<FilePage>),
 }
 
 /// A decoded page.
@@ -93,7 +100,7 @@ impl SlopeTable {
         self.covered_hashes.as_ref().is_none_or(|hashes| hashes.binary_search(&hash).is_ok())
     }
 
-    /// Returns whether a page is in the cache file.
+    /// Returns whether a page is in a file.
     pub fn uses_file(&self) -> bool {
         self.pages.last().is_some_and(|page| matches!(page.bytes, PageBytes::File(_)))
     }
@@ -137,16 +144,17 @@ impl SlopeTable {
     }
 
     pub fn read_page(&self, index: usize) -> SqlResult<Page> {
-        let StoredPage { key_count, byte_count, bytes, .. } = &self.pages[index];
-        let bytes = match bytes {
-            PageBytes::Memory(bytes) => Cow::Borrowed(&**bytes),
-            PageBytes::File(cached) => {
-                let mut bytes = vec![0; *byte_count as usize];
-                cached.read_bytes(&mut bytes)?;
-                Cow::Owned(bytes)
-            }
-        };
-        Page::decode_page(&bytes, *key_count as usize, self.result_count)
+        let page = &self.pages[index];
+        Page::decode_page(&page.read_bytes()?, page.key_count as usize, self.result_count)
+    }
+}
+
+impl StoredPage {
+    fn read_bytes(&self) -> SqlResult<Cow<'_, [u8]>> {
+        Ok(match &self.bytes {
+            PageBytes::Memory(bytes) => Cow::Borrowed(bytes),
+            PageBytes::File(page) => Cow::Owned(page.read().read_page(self.byte_count)?),
+        })
     }
 }
 
@@ -207,7 +215,13 @@ impl SlopeWriter {
     ) -> Self {
         let byte_count = covered_hashes.as_deref().map_or(0, size_of_val);
         Self {
-            table: SlopeTable { covered_hashes, result_count, pages: Vec::new(), byte_count },
+            table: SlopeTable {
+                covered_hashes,
+                result_count,
+                pages: Vec::new(),
+                byte_count,
+                saved_location: Mutex::default(),
+            },
             storage,
             page: Page::default(),
             sums: vec![0; group_count * result_count],
@@ -356,7 +370,7 @@ impl SlopeWriter {
             let file = self.storage.file.as_ref().ok_or_else(|| {
                 SqlError::new(SqlState::DISK_FULL, "the disk has no ample space for slopes")
             })?;
-            PageBytes::File(file.write_bytes(&encoded)?)
+            PageBytes::File(RwLock::new(FilePage::Temporary(file.write_bytes(&encoded)?)))
         };
         table.byte_count += PAGE_OVERHEAD_BYTES;
         table.pages.push(StoredPage { first_hash, key_count, byte_count, bytes });

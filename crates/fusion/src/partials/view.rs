@@ -59,6 +59,8 @@ pub(super) struct View {
     has_waiting_build: AtomicBool,
     /// Whether the next build is that of the first query.
     has_first_build: AtomicBool,
+    /// Whether it has taken the partial aggregates of its file, or has no file.
+    is_restored: AtomicBool,
     /// The number of steps that tasks have made.
     step_count: AtomicUsize,
     /// The number of partial aggregates that have been built.
@@ -151,6 +153,7 @@ impl View {
             is_building: AtomicBool::new(false),
             has_waiting_build: AtomicBool::new(false),
             has_first_build: AtomicBool::new(false),
+            is_restored: AtomicBool::new(false),
             step_count: AtomicUsize::new(0),
             build_count: AtomicUsize::new(0),
             unavailable_build_count: AtomicUsize::new(0),
@@ -182,6 +185,23 @@ impl View {
 
     pub fn has_partials(&self) -> bool {
         !self.state.lock().partials.is_empty()
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored.load(Relaxed)
+    }
+
+    pub fn mark_restored(&self) {
+        self.is_restored.store(true, Relaxed);
+    }
+
+    /// Returns the version with the latest label of each partial aggregate.
+    pub fn list_newest_partials(&self) -> Vec<Partial> {
+        let find_newest = |versions: &Versions| {
+            let partials = versions.iter().map(|(partial, _)| partial);
+            partials.max_by_key(|partial| partial.label.cut.timestamp).cloned()
+        };
+        self.state.lock().partials.values().filter_map(find_newest).collect()
     }
 
     pub fn summarize_partials(&self) -> Vec<PartialSummary> {
@@ -241,6 +261,12 @@ impl View {
     /// Returns whether a build must cover all keys, because the infrequent ones change often.
     pub fn needs_all_slopes(&self) -> bool {
         self.state.lock().excess_count > 0
+    }
+
+    /// Makes [`Self::needs_all_slopes`] hold.
+    pub fn require_all_slopes(&self) {
+        let count = &mut self.state.lock().excess_count;
+        *count = (*count).max(1);
     }
 
     /// Records searches for uncovered keys, which have cost as much as that of `cost` rows. Once they cost

@@ -57,6 +57,7 @@ impl Storage {
                 .extend(commits.map(|commit| (commit, Release::new(release_time))));
             return Ok(false);
         }
+        self.remove_erased_aggregates();
         // A log outlives its checkpoint while it holds a block of any table that is not yet merged.
         let Some(_exclusion) = self.checkpoint_lock.try_lock() else { return Ok(false) };
         let writer = self.writer.lock();

@@ -50,6 +50,8 @@ pub(crate) enum Audience {
     Query,
     /// Those of any query that ask for the same cut.
     Cut,
+    /// No other, so the task asks the owners itself.
+    Task,
 }
 
 /// The cut of this node's last refresh, which the other nodes of a large region have too.
@@ -181,6 +183,7 @@ impl RowReader {
         audience: Audience,
     ) -> SqlResult<RowResponse> {
         match audience {
+            Audience::Task => self.0.gather_rows(&request).await,
             Audience::Query => match self.0.read_histories(&request).await {
                 Some(response) => Ok(response),
                 None => self.gather_for_query(request).await,

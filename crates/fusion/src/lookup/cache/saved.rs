@@ -16,7 +16,6 @@ use itertools::Itertools;
 use rumordb_execution::{Executor, QueryId};
 use rumordb_storage::CutRange;
 use rumordb_types::{ColumnDefinition, ColumnId, SqlResult, TableSchema, VersionVector};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
@@ -26,12 +25,10 @@ use super::protocol::{RowRequest, RowResponse, TableRequest, project_schema};
 use super::refresh::list_key_columns;
 use super::saved_block::SavedBlock;
 use super::state::{CachedDimension, DimensionCache, KeyColumn, RETENTION_PERIOD, extract_changes};
-use crate::wire::{build_protocol_error, decode_message, encode_message};
+use crate::saved_records::{read_record, write_record};
 
 /// Raise it whenever a record changes. The file of another version is ignored.
 const FORMAT_VERSION: u32 = 2;
-/// Limits the memory that a damaged length can take.
-const MAX_RECORD_SIZE: u64 = 128 << 20;
 /// A smaller block is built sooner than its segment is identified.
 const MIN_SAVED_KEY_COUNT: usize = 1024;
 /// The time for which a stopping node writes blocks.
@@ -237,26 +234,4 @@ impl SavedDimension {
             _backfill_lock: backfill_lock,
         }))
     }
-}
-
-fn write_record(output: &mut impl Write, record: &impl Serialize) -> SqlResult<()> {
-    let bytes = encode_message(record)?;
-    output.write_all(&(bytes.len() as u64).to_le_bytes())?;
-    output.write_all(blake3::hash(&bytes).as_bytes())?;
-    Ok(output.write_all(&bytes)?)
-}
-
-/// Returns `None` at the end of `input`.
-fn read_record<T: DeserializeOwned>(input: &mut impl Read) -> SqlResult<Option<T>> {
-    let (mut length, mut checksum, mut bytes) = ([0; 8], [0; blake3::OUT_LEN], Vec::new());
-    match input.read_exact(&mut length) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-        result => result?,
-    }
-    input.read_exact(&mut checksum)?;
-    input.take(u64::from_le_bytes(length).min(MAX_RECORD_SIZE)).read_to_end(&mut bytes)?;
-    if blake3::hash(&bytes) != checksum {
-        return Err(build_protocol_error("the checksum of a saved block does not match"));
-    }
-    decode_message(&bytes).map(Some)
 }

@@ -6,11 +6,8 @@
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use bytes::Bytes;
 use itertools::Itertools;
-use rumordb_kernels::{
-    IntegerVector, PackedBits, PackedVector, RankIndex, build_bitmap, count_set_bits, list_set_bits,
-};
+use rumordb_kernels::{IntegerVector, PackedBits, count_set_bits};
 use rumordb_segment::Fingerprints;
 use rumordb_types::{ColumnId, SqlResult};
 use serde::{Deserialize, Serialize};
@@ -19,7 +16,7 @@ use super::assembly::spread_values;
 use super::block::{CachedColumn, EntryValues, SegmentBlock};
 use super::segment_keys::StoredKeys;
 use super::state::KeyColumn;
-use crate::wire::{decode_array, encode_array};
+use crate::saved_records::SavedValues;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SavedBlock {
@@ -36,9 +33,8 @@ struct SavedColumn {
     id: ColumnId,
     /// The entries that have a row in which the column is not NULL.
     valid_entries: PackedBits,
-    /// For each of those, its integer, or its index in `distinct_values`.
-    values: PackedVector,
-    distinct_values: Option<Bytes>,
+    /// The value of each of those.
+    values: SavedValues,
 }
 
 impl SavedBlock {
@@ -82,24 +78,14 @@ impl SavedColumn {
         matches: &BooleanBuffer,
     ) -> SqlResult<Self> {
         let valid_entries = matches & &values.find_valid_rows();
-        let mut values = match count_set_bits(&valid_entries) {
+        let values = match count_set_bits(&valid_entries) {
             0 => IntegerVector::repeat_value(Some(0), 0),
             _ => values.filter_values(&valid_entries).compact_values(),
         };
-        let mut distinct_values = None;
-        if let Some(id_count) = column.encoding.count_values().filter(|_| values.get_length() > 0) {
-            let ids = values.to_indices(0, 0);
-            let used_ids = build_bitmap(id_count, ids.iter().copied());
-            let build_vector = |ids| IntegerVector::from_offsets(ids, 0, 1, id_count as u32 - 1);
-            values = build_vector(RankIndex::new(&used_ids).find_ranks(&ids)).compact_values();
-            let array = column.encoding.decode_vector(&build_vector(list_set_bits(&used_ids)))?;
-            distinct_values = Some(encode_array(array)?);
-        }
         Ok(Self {
             id: column.definition.id,
             valid_entries: PackedBits::pack_bits(&valid_entries),
-            values: PackedVector::pack_vector(&values),
-            distinct_values,
+            values: SavedValues::encode_values(&values, &column.encoding)?,
         })
     }
 
@@ -109,12 +95,9 @@ impl SavedColumn {
         matches: &BooleanBuffer,
     ) -> SqlResult<IntegerVector> {
         let valid_entries = unpack_bits(&self.valid_entries, matches.len())?;
-        let mut values = self.values.unpack_vector(count_set_bits(&valid_entries))?;
+        let values = self.values.decode_values(count_set_bits(&valid_entries), &column.encoding)?;
         if values.get_length() == 0 {
             return Ok(IntegerVector::repeat_value(None, matches.len()));
-        } else if let Some(bytes) = &self.distinct_values {
-            let ids = column.encoding.encode_array(&decode_array(bytes)?)?;
-            values = ids.take_values(&values.to_indices(0, 0));
         }
         // A key without a row repeats another key's value, so that the column needs no NULL for it.
         let nulls = Some((&valid_entries | &!matches).into());
