@@ -429,7 +429,8 @@ impl KeyState {
         }
     }
 
-    fn get_writers(&self, column: ColumnId) -> &[CommitId] {
+    /// Returns the named commits that have contributed to the value of `column`.
+    pub fn get_writers(&self, column: ColumnId) -> &[CommitId] {
         let entry = self.column_writers.iter().find(|(id, _)| *id == column);
         entry.map_or(self.inserter.as_slice(), |(_, writers)| writers)
     }

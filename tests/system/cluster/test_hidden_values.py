@@ -170,6 +170,31 @@ def test_vacuum_keeps_the_conflict_of_a_value_that_a_void_commit_has_hidden_cont
     check_vacuum_after_a_hidden_value(start_cluster, is_disk_lost=False)
 
 
+def test_vacuum_keeps_a_hidden_assignment_that_increments_have_followed(start_cluster):
+    cluster = start_small_cluster(
+        start_cluster, CREATE_ITEM_PRICES, "INSERT INTO items VALUES (1, 5)"
+    )
+    void_writer = connect_with_token(cluster, 2)
+    void_writer.execute("BEGIN; UPDATE items SET price = 7")
+    cluster.run_statements(
+        "UPDATE items SET price = 600",
+        *(f"UPDATE items SET price = price + {amount}" for amount in (10, 20, 30)),
+    )
+    cut_off_last_node(cluster)
+    void_writer.execute("COMMIT")
+    fetch_rows(void_writer, "TABLE items")
+    deleter = connect_with_token(cluster, 0, fetch_token(void_writer))
+    deleter.execute("DELETE FROM items WHERE id = 1")
+    reader = restart_isolated_node(cluster, fetch_token(deleter))
+    wait_until(
+        lambda: 660 in list_lost_values(reader, "price"),
+        description="price=660 is listed as lost to the deletion",
+    )
+    wait_for_unavailable_count(cluster, 0, 0)
+    reader.execute("VACUUM")
+    assert {600, 10, 20, 30} <= set(list_lost_values(reader, "price"))
+
+
 def check_increments_over_a_hidden_value(start_cluster, increment_count):
     cluster = start_small_cluster(
         start_cluster, CREATE_ITEM_PRICES, "INSERT INTO items VALUES (1, 5)"

@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
-from support.conflicts import fetch_lost_values
+from support.conflicts import fetch_lost_values, list_lost_values
 from support.connections import (
     connect_session,
     connect_two_clients,
@@ -182,6 +182,28 @@ def test_each_lost_increment_is_listed(start_cluster):
     heal_and_publish(cluster, store, office)
     assert_conflict_warning(office)
     assert list_conflicts(office) == [("missing_row", {"visits": n}) for n in range(1, 6)]
+
+
+@pytest.mark.parametrize("increment_count", [0, 1, 2, 5])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "DELETE FROM stock WHERE id = 1",
+        "UPDATE stock SET quantity = quantity + 0 WHERE id = 1; DELETE FROM stock WHERE id = 1",
+        "UPDATE stock SET quantity = 7 WHERE id = 1; DELETE FROM stock WHERE id = 1",
+    ],
+    ids=["deletion", "increment_and_deletion", "assignment_and_deletion"],
+)
+def test_lost_assignment_stays_listed_after_increments(start_cluster, statements, increment_count):
+    """The assignment of 400 is overwritten by its own writer, so it is in no conflict."""
+    deleter, writer = connect_two_clients(start_cluster, STOCK_SETUP)
+    deleter.execute(f"BEGIN; {statements}")
+    for value in ["400", "quantity + 3", "500", *["quantity + 1"] * increment_count]:
+        run_until_visible(writer, f"UPDATE stock SET quantity = {value} WHERE id = 1")
+    run_until_visible(deleter, "COMMIT")
+    assert list_lost_values(deleter, "quantity") == [500 + increment_count]
+    deleter.execute("VACUUM")
+    assert sorted(list_lost_values(deleter, "quantity")) == [1] * increment_count + [500]
 
 
 def test_deleted_conflict_does_not_return_with_a_vacuum(start_cluster):

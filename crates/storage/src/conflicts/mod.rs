@@ -7,6 +7,7 @@
 
 mod altered_columns;
 pub(crate) mod archive;
+mod displaced_writers;
 pub(crate) mod forced_purges;
 pub(crate) mod hidden_values;
 mod late_rows;

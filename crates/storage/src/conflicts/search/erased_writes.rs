@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_BYTE_COUNT, Scope};
 use crate::conflicts::archive::{ARCHIVE_TABLE_ID, commit_in_parts};
+use crate::conflicts::displaced_writers::DisplacedWriters;
 use crate::conflicts::operation_id::load_numberings;
 use crate::conflicts::sweep::SweepPreparation;
 use crate::conflicts::upserts::find_other_assignments;
@@ -25,7 +26,7 @@ use crate::conflicts::{
 };
 use crate::erasure::{Deletions, ErasureScope, InternalRows, build_erasure};
 use crate::keys::{KeyBatch, visit_histories};
-use crate::operation::{Action, Provenance, Row, measure_values};
+use crate::operation::{Action, Row, measure_values};
 use crate::replay::{ConflictKind, ReplayConflict, list_assigned_values, list_values};
 use crate::replica::{Replica, Table};
 use crate::storage::Storage;
@@ -45,12 +46,11 @@ pub struct ErasureReport {
     pub(crate) has_deleted_conflicts: bool,
 }
 
-/// The commits that the listed conflicts of one key name.
+/// The commits that the listed conflicts of one key name, and the writers that those have displaced.
 #[derive(Clone, Default)]
 struct NamedCommits {
-    /// Those of the operations that have the conflicts.
-    owners: BTreeSet<CommitId>,
-    losers: BTreeSet<CommitId>,
+    /// Those of the operations that have the conflicts, and their losers.
+    commits: BTreeSet<CommitId>,
     /// The losers that a deletion has seen, but whose values it could not read.
     hidden_losers: BTreeSet<CommitId>,
 }
@@ -108,22 +108,6 @@ fn has_values(conflict: &Conflict) -> bool {
         conflict.primary_key.iter().any(|key| key.column_name == value.column_name)
     };
     !conflict.lost_values.iter().chain(&conflict.winning_values).all(is_key)
-}
-
-impl NamedCommits {
-    /// Returns whether `operation` has lost. Of the increments of one node, a conflict names only the last.
-    fn contains_operation(&self, Provenance { commit, action, .. }: &Provenance) -> bool {
-        let CommitId { origin, sequence } = commit.id;
-        let mut assignments = action.get_assignments().unwrap_or_default().iter();
-        let may_follow = |loser: &CommitId| match loser.origin == origin {
-            true => loser.sequence > sequence,
-            false => loser.origin.get_node() == origin.get_node(),
-        };
-        self.owners.contains(&commit.id)
-            || self.losers.contains(&commit.id)
-            || assignments.any(|assignment| assignment.action.is_increment())
-                && self.losers.iter().any(may_follow)
-    }
 }
 
 impl Storage {
@@ -232,7 +216,7 @@ impl UnseenWrites<'_> {
                 return Ok(());
             };
             report.add_unseen_write(deletion);
-            if named_commits[index].contains_operation(provenance)
+            if named_commits[index].commits.contains(&provenance.commit.id)
                 && !deletions.is_second_copy(index, position, &search.cut)
             {
                 let size = CONFLICT_BYTE_COUNT
@@ -268,16 +252,22 @@ impl UnseenWrites<'_> {
     ) -> SqlResult<(Vec<NamedCommits>, Vec<Conflict>)> {
         let (search, mut late_rows, mut named) = (&self.search, Vec::new(), Vec::new());
         let mut replays = search.start_replays(batch)?;
+        let mut displaced_writers = vec![DisplacedWriters::default(); batch.keys.len()];
         visit_histories(search.table, batch, |operation, key_expiries| {
             let (index, position) = (operation.key_index, operation.provenance.get_position());
             let row_size = measure_values(&operation.row);
-            batch.charge_bytes(row_size)?;
+            let assignment_count =
+                operation.provenance.action.get_assignments().map_or(0, <[_]>::len);
+            batch.charge_bytes(row_size + assignment_count * size_of::<CommitId>())?;
+            let displaced = &mut displaced_writers[index];
             for (id, found) in search.replay_operation(&mut replays[index], operation, key_expiries)
             {
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + row_size)?;
-                let losers = found.losers.clone();
+                let mut losers = displaced.list_losers(&search.table.schema, &found);
+                losers.extend(&found.losers);
                 let mut hidden_losers = replays[index].state.hidden_writers.clone();
                 hidden_losers.retain(|_| found.kind == ConflictKind::ConcurrentDelete);
+                hidden_losers.extend(displaced.list_predecessors(&hidden_losers));
                 let Some(mut conflict) = search.build_conflict(&batch.keys[index], id, found)
                 else {
                     continue;
@@ -296,6 +286,7 @@ impl UnseenWrites<'_> {
                     }
                 }
             }
+            displaced.add_operation(&operation.provenance, &replays[index].state);
             Ok(())
         })?;
         let (conflicts, commits): (Vec<_>, Vec<_>) = named.into_iter().unzip();
@@ -305,8 +296,7 @@ impl UnseenWrites<'_> {
         let mut named_commits = vec![NamedCommits::default(); batch.keys.len()];
         for (id, (index, owner, losers, hidden_losers)) in ids.into_iter().zip(commits) {
             if listed_ids.contains(&id) {
-                named_commits[index].owners.insert(owner);
-                named_commits[index].losers.extend(losers);
+                named_commits[index].commits.extend(losers.into_iter().chain([owner]));
                 named_commits[index].hidden_losers.extend(hidden_losers);
             }
         }
