@@ -147,6 +147,10 @@ impl KeyState {
                 // Its assignments are writes, which a concurrent update can still lose.
                 self.update_row(schema, commit, assignments);
                 self.is_updated = false;
+                if self.is_checked_insert(schema, commit, action) {
+                    let (kind, values) = (ConflictKind::SkippedInsert, list_values(row));
+                    return Some(ReplayConflict::new(kind, vec![], values.clone(), values));
+                }
                 self.add_resend(commit.id);
                 None
             }
@@ -320,7 +324,7 @@ impl KeyState {
         let tables = || commit.dependencies.rule.get_field::<CheckedInserts>();
         let may_insert = match action {
             Action::Insert | Action::BulkInsert | Action::InsertNew => true,
-            Action::InsertIfAbsent => {
+            Action::InsertIfAbsent | Action::Upsert(..) => {
                 self.inserter.is_some_and(|inserter| !commit.has_seen(inserter))
             }
             _ => false,

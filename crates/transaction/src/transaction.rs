@@ -18,6 +18,8 @@ pub struct Transaction {
     pub writes: WriteSet,
     /// What its statements assume about the catalog.
     pub validator: CommitValidator,
+    /// The target of its current statement, if that is an `UPDATE` or a `DELETE`.
+    pub modified_table: Option<TableId>,
     pub(crate) returned_row_uses: ReturnedRowUses,
     checked_inserts: CheckedInserts,
     unread_tables: Vec<TableId>,
@@ -65,6 +67,14 @@ impl Transaction {
         self.checked_inserts.0.insert(table);
     }
 
+    /// Records a query of `table` whose result does not show which keys it has looked for. The search of an
+    /// `UPDATE` or a `DELETE` for its own rows does not count, so that equal reloads are no conflict.
+    pub fn record_scan(&mut self, table: TableId) {
+        if self.modified_table != Some(table) {
+            self.record_missing_row(table);
+        }
+    }
+
     /// Records that a write to `table` was accepted without reading its rows.
     pub fn record_unread_write(&mut self, table: TableId) {
         if !self.unread_tables.contains(&table) {
@@ -81,6 +91,7 @@ impl Transaction {
             mut returned_row_uses,
             checked_inserts,
             unread_tables,
+            modified_table: _,
         } = self;
         let results = returned_row_uses.take_results(&writes);
         let mutations = writes.take_mutations();
@@ -133,7 +144,10 @@ impl PendingCommit {
                     is_conditional |= !operations.iter().all(is_insert);
                     operations.iter().any(|operation| {
                         is_insert(operation)
-                            || matches!(operation, Operation::InsertIfAbsent { .. })
+                            || matches!(
+                                operation,
+                                Operation::InsertIfAbsent { .. } | Operation::Upsert { .. }
+                            )
                     })
                 }
                 MutationBody::Blocks(_) => true,

@@ -185,10 +185,7 @@ impl Session {
                 self.record_read(cut, output.notices, output.completeness);
                 for (table, access) in bound.stored_tables.iter().zip(&accesses) {
                     self.read_set.record_query(&self.transaction, table, access.clone());
-                    // The result does not show which keys the query has looked for.
-                    if !self.read_set.is_statement_writing() {
-                        self.transaction.record_missing_row(table.schema.id);
-                    }
+                    self.transaction.record_scan(table.schema.id);
                 }
                 self.activity.add_usage(output.usage.clone());
                 self.last_usage = Some(output.usage);

@@ -65,6 +65,10 @@ impl Session {
             recomputes_values: matches!(plan, PlanKind::Modify(modify) if modify.recomputes_values()),
         });
         self.read_set.start_statement(&self.transaction, target);
+        self.transaction.modified_table = match plan {
+            PlanKind::Modify(modify) => Some(modify.table.schema.id),
+            _ => None,
+        };
         let storage = self.node.replication.get_storage();
         self.read_set.record_copied_tables(|| storage.get_catalog());
     }
@@ -95,13 +99,16 @@ impl Session {
         self.read_set.record_write(&mut self.transaction, index, &write);
     }
 
-    /// Records whether the statement `plan` may have missed a row that
-    /// it computes a value from.
+    /// Records whether the statement `plan` may have missed a row that it returns or computes a value from.
     fn record_missing_rows(&mut self, plan: &PlanKind) {
         let table = match plan {
             PlanKind::Merge(plan) => &plan.table,
             PlanKind::Modify(plan)
-                if plan.get_assignments().iter().any(|plan| plan.get_expression().is_some()) =>
+                if plan.returning.is_some()
+                    || plan
+                        .get_assignments()
+                        .iter()
+                        .any(|plan| plan.get_expression().is_some()) =>
             {
                 &plan.table
             }
