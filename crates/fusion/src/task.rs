@@ -61,7 +61,11 @@ impl ScanTask {
             specification.list_lookups().enumerate().map(build_client).collect::<SqlResult<_>>()?;
         let snapshot = environment.read_snapshot(&specification.table).await?;
         let selected = program.select_few_rows(specification, &snapshot, &environment).await?;
-        let cache = CacheReader::new(specification, &program, selected.as_ref(), &environment)?;
+        let mut cache = CacheReader::new(specification, &program, selected.as_ref(), &environment)?;
+        // The consumer of single rows may stop after the first ones, and a subtask reads few segments.
+        let reads_all_rows = !matches!(sink_program, SinkProgram::Projection(_))
+            && specification.value_range.is_none();
+        cache.reads_all_rows = reads_all_rows;
         let (cache, is_selective) = (Arc::new(cache), selected.is_some());
         let mut snapshot = selected.unwrap_or(snapshot);
         let kept_batches = match is_selective {
@@ -94,8 +98,6 @@ impl ScanTask {
             scans.retain(|scan| !scan.select_vectors(&scan.vector_indices, range).is_empty());
             scans
         };
-        // The consumer of single rows may stop after the first ones, and a subtask reads few segments.
-        let reads_all_rows = !matches!(sink_program, SinkProgram::Projection(_)) && range.is_none();
         let all_scans = if reads_all_rows { segment_groups.concat() } else { Vec::new() };
         if segment_groups.len() > 1 {
             cache.announce_scans(all_scans.iter().map(Arc::downgrade).collect());

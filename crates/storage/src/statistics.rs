@@ -1,6 +1,7 @@
 //! The statistics of a table in one replica, merged from those of its segments.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rumordb_segment::ColumnStatistics;
 use rumordb_types::{PartitionId, SqlResult, TableId, TableSchema};
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::replica::Table;
 use crate::snapshot::build_snapshot;
 use crate::storage::Storage;
+use crate::stored_segment::SegmentKind;
 
 /// Segments are omitted only if together they hold under one row in this many.
 const OMITTED_SHARE_DIVISOR: u64 = 16;
@@ -54,6 +56,16 @@ pub struct TableSize {
 }
 
 impl Storage {
+    /// Returns whether an update or a deletion in `table` may have reached this node within `period`.
+    pub fn may_have_recent_updates(&self, table: TableId, period: Duration) -> bool {
+        let (state, now) = (self.state.load(), self.clock.get_unix_microseconds());
+        let tables = state.list_tables().filter(|(_, other)| other.schema.id == table);
+        tables.flat_map(|(_, table)| &table.segments).any(|segment| {
+            let age = Duration::from_micros(now.saturating_sub(segment.arrival_time));
+            segment.kind != SegmentKind::Inserted && (segment.arrival_time == 0 || age < period)
+        })
+    }
+
     /// Returns the size of each table that is not purged in the replica of `partition`.
     pub fn measure_tables(&self, partition: PartitionId) -> SqlResult<Vec<(TableId, TableSize)>> {
         let replica = self.get_replica(partition)?;

@@ -25,9 +25,8 @@ use super::covered_keys::{KeyList, list_frequent_keys};
 use super::partial::{
     Label, MatchedPartial, Members, Partial, count_rows, list_excluded_rows, list_parts,
 };
-use super::slope_collector::{
-    PendingSlopes, SLOPE_BYTES_PER_ROW, SlopeCollector, SlopeLayout, TABLE_BYTES_PER_ROW,
-};
+use super::slope_collector::{PendingSlopes, SLOPE_BYTES_PER_ROW, SlopeCollector, SlopeLayout};
+use super::slope_coverage::SlopeCoverage;
 use super::slope_table::PageStorage;
 use super::view::{Purpose, View};
 use crate::lookup::{CacheReader, LookupClient};
@@ -60,11 +59,6 @@ const FILE_CAPACITY_DIVISOR: usize = 8;
 const MEMORY_LIMIT_DIVISOR: usize = 3;
 /// The same for the slopes of the members of a partial aggregate, until they are merged. The rest is in a file.
 const PENDING_SLOPE_DIVISOR: usize = 16;
-/// A view with the rows of this many final segments gets the slopes of all keys before an infrequent one changes.
-/// Its searches for such keys would otherwise delay the queries for the seconds that this build takes.
-const MIN_FULLY_COVERED_SEGMENT_COUNT: usize = 16;
-/// A query does not wait for the slopes of all keys in more than this share of the rows, as a divisor.
-const AWAITED_ROW_DIVISOR: usize = 8;
 /// The first query of a view stops its build at a segment with fewer rows for each group.
 const MIN_FIRST_ROWS_PER_GROUP: usize = 1024;
 
@@ -97,9 +91,10 @@ struct Builder {
     /// The bytes of memory for the slopes of all rows of the view.
     slope_capacity: usize,
     slope_file: Option<Arc<CacheFile>>,
-    covers_all_keys: bool,
-    /// Whether a later build in the background must replace a result that does not cover all keys.
-    requires_all_keys: bool,
+    /// That of the parts of the build.
+    row_count: usize,
+    /// It is chosen after the first lookups, during which further queries and updates can arrive.
+    slope_coverage: OnceLock<SlopeCoverage>,
     /// Whether it is that of the first query of the view, which may never repeat.
     is_first: bool,
     /// Whether it runs on the background thread.
@@ -126,29 +121,27 @@ struct KeySample {
 }
 
 impl Build {
-    /// Returns whether no query has used the view on this node.
-    fn is_standby(&self) -> bool {
-        self.purpose == Purpose::Maintenance && self.view.get_usage().hit_time.is_none()
+    /// Returns the partial aggregates, and the CPU time of `query`. A standby replica, on which no query
+    /// has used the view, builds on the background thread, and stops once a query needs the view.
+    async fn run_on_threads(self, query: QueryId) -> SqlResult<(Vec<MatchedPartial>, Duration)> {
+        let executor = Arc::clone(self.environment.get_executor());
+        if self.purpose == Purpose::Query || self.view.get_usage().hit_time.is_some() {
+            return executor.run_measured(query, build_partials(self, false)).await;
+        }
+        let task = executor.get_background_runtime().spawn(build_partials(self, true));
+        Ok((task.await.map_err(|error| SqlError::internal(error.to_string()))??, Duration::ZERO))
     }
 }
 
 /// Builds and stores partial aggregates, and returns them. `lock` is that of the view.
 ///
-/// Other tasks wait for the result, so the build continues if its own task is cancelled. That of a standby
-/// replica runs on the background thread, which queries preempt, and stops once a query needs the view.
+/// Other tasks wait for the result, so the build continues if its own task is cancelled.
 pub(super) async fn run_build(build: Build, lock: OwnedMutexGuard<()>) -> Vec<MatchedPartial> {
     let (view, purpose, environment) =
         (Arc::clone(&build.view), build.purpose, Arc::clone(&build.environment));
-    let (executor, query) = (Arc::clone(environment.get_executor()), environment.get_query_id());
+    let query = environment.get_query_id();
     let run_to_end = async move {
-        let result = match build.is_standby() {
-            true => {
-                let task = executor.get_background_runtime().spawn(build_partials(build, true));
-                let result = task.await.map_err(|error| SqlError::internal(error.to_string()));
-                result.flatten().map(|partials| (partials, Duration::ZERO))
-            }
-            false => executor.run_measured(query, build_partials(build, false)).await,
-        };
+        let result = build.run_on_threads(query).await;
         if let Err(error) = &result {
             tracing::debug!(%error, "cannot build partial aggregates");
             match error.state {
@@ -198,13 +191,11 @@ pub(super) async fn start_replacements(
         && let Some(lock) = view.try_acquire_replacement_lock()
     {
         // With the task's own id, admission control would treat its query as a long one.
-        let (executor, query) =
-            (Arc::clone(environment.get_executor()), QueryId::generate_random());
+        let query = QueryId::generate_random();
         let task = tokio::spawn(async move {
             for (members, build) in builds {
                 if members.needs_replacement.swap(false, Relaxed)
-                    && let Err(error) =
-                        executor.run_measured(query, build_partials(build, false)).await
+                    && let Err(error) = build.run_on_threads(query).await
                 {
                     tracing::debug!(%error, "cannot replace a partial aggregate");
                     members
@@ -247,7 +238,7 @@ async fn build_partials(mut build: Build, is_background: bool) -> SqlResult<Vec<
     let clients: Vec<_> =
         specification.list_lookups().enumerate().map(build_client).try_collect()?;
     let mut blocks = CacheReader::new(specification, program, None, &environment)?;
-    blocks.is_background = is_background;
+    (blocks.is_background, blocks.reads_all_rows) = (is_background, true);
     let blocks = Arc::new(blocks);
     let max_row_count = final_parts.iter().chain(&other_parts).map(|part| count_rows([part])).max();
     let segment_size = SLOPE_BYTES_PER_ROW * max_row_count.unwrap_or(0).max(1);
@@ -329,22 +320,12 @@ impl Builder {
         let known_rows = vec![Arc::default(); compiled.dimensions.len()];
         let storage = executor.get_replication().get_storage();
         let slope_file = compiled.affine_output.and_then(|_| view.open_slope_file(storage));
-        let has_space = slope_file.is_some()
-            && storage.has_space_for_cache((TABLE_BYTES_PER_ROW * build.total_row_count) as u64);
-        let is_large = has_space
-            && build.total_row_count >= MIN_FULLY_COVERED_SEGMENT_COUNT * storage.get_final_row_count()
-            // The tests of searches need uncovered keys.
-            && view.specification.partial_aggregates != PartialAggregates::Always;
-        let is_awaited = build.purpose == Purpose::Query
-            && !build.is_replacement
-            && row_count > build.total_row_count / AWAITED_ROW_DIVISOR;
-        let covers_all_keys = has_space && view.needs_all_slopes() || is_large && !is_awaited;
         let capacity_divisor = if slope_file.is_some() { FILE_CAPACITY_DIVISOR } else { 1 };
         Ok(Self {
             label: Arc::new(Label { cut, known_rows }),
             slope_capacity: cache.compute_slope_capacity(view) / capacity_divisor,
-            covers_all_keys,
-            requires_all_keys: is_large,
+            row_count,
+            slope_coverage: OnceLock::new(),
             is_first: view.take_first_build(),
             is_background,
             is_stopped: AtomicBool::new(false),
@@ -355,10 +336,24 @@ impl Builder {
         })
     }
 
+    fn load_coverage(&self) -> SlopeCoverage {
+        let choose_coverage = |output| {
+            SlopeCoverage::choose_coverage(
+                &self.build,
+                output,
+                self.row_count,
+                self.slope_file.is_some(),
+            )
+        };
+        *self
+            .slope_coverage
+            .get_or_init(|| self.compiled.affine_output.map(choose_coverage).unwrap_or_default())
+    }
+
     fn accepts_segment(&self, segment: &Segment) -> bool {
         let Build { view, purpose, .. } = &self.build;
-        let is_stopped =
-            self.is_stopped.load(Relaxed) || self.is_background && view.has_waiting_build();
+        let is_stopped = self.is_stopped.load(Relaxed)
+            || self.is_background && !self.build.is_replacement && view.has_waiting_build();
         !is_stopped && view.accepts_segment(segment) && self.cache.has_room(view, *purpose)
     }
 
@@ -371,7 +366,7 @@ impl Builder {
     fn choose_storage(&self, row_count: usize) -> PageStorage {
         let row_share = row_count as f64 / self.build.total_row_count as f64;
         let is_large = row_count > MAX_ROWS_PER_FREQUENT_ROW || self.is_forced();
-        let max_memory_size = match self.covers_all_keys && is_large {
+        let max_memory_size = match self.load_coverage().covers_all_keys && is_large {
             true => 0,
             false => (self.slope_capacity as f64 * row_share.max(MIN_SLOPE_SHARE)) as usize,
         };
@@ -401,7 +396,7 @@ impl Builder {
         let layout = SlopeLayout {
             frequent_keys,
             // The other members then have few other keys.
-            covers_all_keys: self.covers_all_keys || is_complete,
+            covers_all_keys: self.load_coverage().covers_all_keys || is_complete,
             group_key_count: self.compiled.count_keys(),
             result_count: self.compiled.affine_results.len(),
         };
@@ -451,7 +446,7 @@ impl Builder {
         };
         let reservation =
             reserve_memory(environment.get_memory_pool(), "groups of a fused scan", 0)?;
-        let mut key_column = (compiled.affine_output)
+        let mut key_column = (compiled.affine_output.filter(|_| self.load_coverage().has_slopes))
             .map(|output| compiled.dimensions[output.dimension].key_column)
             .filter(|&id| scan.segment.get_column(id).is_some());
         let (slope_size, mut retry_count) = (SLOPE_BYTES_PER_ROW * row_count, 0);
@@ -532,8 +527,7 @@ impl Builder {
             Some(slopes) => slopes.finish_table(base, storage).await.ok().map(Arc::new),
             None => None,
         };
-        let needs_replacement = self.requires_all_keys
-            && !self.covers_all_keys
+        let needs_replacement = self.load_coverage().is_temporary
             && slopes.as_ref().is_none_or(|slopes| !slopes.covers_all_keys());
         let segments =
             parts.iter().map(|part| (part.segment.get_id(), Arc::downgrade(&part.segment)));

@@ -37,6 +37,7 @@ mod saved_views;
 mod search_cache;
 mod slope_cache;
 mod slope_collector;
+mod slope_coverage;
 mod slope_matrix;
 mod slope_merge;
 mod slope_rows;

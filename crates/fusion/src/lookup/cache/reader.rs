@@ -11,6 +11,7 @@ use arrow::buffer::ScalarBuffer;
 use futures::future::{join, try_join_all};
 use itertools::Itertools;
 use rumordb_execution::TaskEnvironment;
+use rumordb_network::NodeState;
 use rumordb_storage::{CutRange, SnapshotPart, TableSnapshot};
 use rumordb_types::{ColumnId, Distribution, SqlResult, TableSchema};
 use tokio::sync::OwnedMutexGuard;
@@ -43,8 +44,15 @@ const MAX_READ_KEY_COUNT: usize = 64;
 const BUILD_MEMORY_DIVISOR: usize = 4;
 /// How long a query waits while the build of another makes no progress. Admission control may have paused that.
 const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// If the blocks fail for more keys, one task at a time uses the ordinary lookup.
+const MAX_CONCURRENT_FALLBACK_KEY_COUNT: usize = 1 << 18;
+/// The others try the blocks again at this interval, for at most the second duration. So long they also wait for a build.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const FALLBACK_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A query whose cut is this much older than the stable frontier leaves the cache as it is.
-const MAX_CUT_AGE_MICROSECONDS: u64 = 10_000_000;
+const MAX_CUT_AGE: Duration = Duration::from_secs(10);
+/// The same for large new blocks. All queries of a backlog have old cuts, and each would build them again.
+const MAX_BUILD_CUT_AGE: Duration = Duration::from_secs(300);
 
 /// Serves the lookups of one task.
 pub(crate) struct CacheReader {
@@ -56,6 +64,11 @@ pub(crate) struct CacheReader {
     has_new_blocks: AtomicBool,
     /// Whether the task runs on the background thread, on which its large builds then stay.
     pub is_background: bool,
+    /// Whether the task may hold [`DimensionCache::fallback_lock`], because it does not wait for its consumer.
+    pub reads_all_rows: bool,
+    /// Set once it has waited for that lock. It keeps the lock, since each owner keeps the rows of the
+    /// dimension for each query that has called it.
+    fallback_guard: tokio::sync::Mutex<Option<Option<OwnedMutexGuard<()>>>>,
     /// The scans of all segment groups of the task, in their order.
     task_scans: OnceLock<Vec<Weak<SegmentScan>>>,
 }
@@ -190,6 +203,8 @@ impl CacheReader {
             lookups,
             has_new_blocks,
             is_background: false,
+            reads_all_rows: false,
+            fallback_guard: Default::default(),
             task_scans: OnceLock::new(),
         })
     }
@@ -203,7 +218,8 @@ impl CacheReader {
     /// Returns `segment_group`, and as many other unresolved scans of the task as one build has memory for.
     fn extend_segment_group(&self, segment_group: &[Arc<SegmentScan>]) -> Vec<Arc<SegmentScan>> {
         // The blocks of an old cut do not enter the cache.
-        let task_scans = self.task_scans.get().filter(|_| self.is_cut_recent());
+        let task_scans =
+            self.task_scans.get().filter(|_| self.measure_cut_age() < MAX_BUILD_CUT_AGE);
         let is_own = |scan: &Arc<_>| segment_group.iter().any(|own| Arc::ptr_eq(own, scan));
         let other_scans =
             (task_scans.into_iter().flatten().filter_map(Weak::upgrade)).filter(|scan| {
@@ -226,16 +242,9 @@ impl CacheReader {
     /// Sets those lookup tables of `segment_group` that blocks can supply. After a failure the ordinary
     /// lookup sets the others, or reports which data is unavailable.
     pub async fn resolve_segments(self: &Arc<Self>, segment_group: &[Arc<SegmentScan>]) {
-        // The second attempt follows the discarding of blocks, and fetches new ones.
-        for _ in 0..2 {
-            match self.try_resolve_segments(segment_group).await {
-                Ok(true) => break,
-                Ok(false) => {}
-                Err(error) => {
-                    tracing::debug!(%error, "cannot use the cached dimension columns");
-                    break;
-                }
-            }
+        if !self.resolve_from_blocks(segment_group).await && self.has_costly_fallback(segment_group)
+        {
+            self.wait_for_fallback(segment_group).await;
         }
         for lookup in self.lookups.iter().filter(|lookup| !lookup.is_selective) {
             lookup.dimension.record_uses(segment_group.iter().map(|scan| {
@@ -245,6 +254,65 @@ impl CacheReader {
         if self.has_new_blocks.swap(false, Ordering::Relaxed) {
             self.cache.evict_blocks();
         }
+    }
+
+    /// Returns false if it has failed for a segment that blocks usually serve.
+    async fn resolve_from_blocks(self: &Arc<Self>, segment_group: &[Arc<SegmentScan>]) -> bool {
+        // The second attempt follows the discarding of blocks, and fetches new ones.
+        for _ in 0..2 {
+            match self.try_resolve_segments(segment_group).await {
+                Ok(true) => return true,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::debug!(%error, "cannot use the cached dimension columns");
+                    break;
+                }
+            }
+        }
+        false
+    }
+
+    /// Returns whether the ordinary lookup for `segment_group` must wait for those of other tasks.
+    fn has_costly_fallback(&self, segment_group: &[Arc<SegmentScan>]) -> bool {
+        let lookups = self.lookups.iter().filter(|one| one.lookup.method == LookupMethod::SendKeys);
+        let key_counts = (lookups.cartesian_product(segment_group))
+            .filter(|(lookup, scan)| !scan.has_lookup_table(lookup.index))
+            .filter_map(|(lookup, scan)| Some(lookup.find_key_column(scan)?.estimate_key_count()));
+        self.reads_all_rows && key_counts.sum::<usize>() > MAX_CONCURRENT_FALLBACK_KEY_COUNT
+    }
+
+    /// Returns once the blocks have served `segment_group` after all, or the task may use the ordinary lookup.
+    ///
+    /// The blocks usually fail because the cluster is overloaded. The ordinary lookups of all queries would
+    /// keep it so, and exhaust its memory.
+    async fn wait_for_fallback(self: &Arc<Self>, segment_group: &[Arc<SegmentScan>]) {
+        let start_time = Instant::now();
+        while !self.lacks_partition() {
+            let try_acquire_lock = async {
+                let mut guard = self.fallback_guard.lock().await;
+                if guard.is_none() {
+                    let lock = Arc::clone(&self.cache.fallback_lock).lock_owned();
+                    let lock = tokio::time::timeout(RETRY_INTERVAL, lock).await.ok();
+                    let stops_waiting = start_time.elapsed() >= FALLBACK_WAIT_TIMEOUT;
+                    *guard = (lock.is_some() || stops_waiting).then_some(lock);
+                }
+                guard.is_some()
+            };
+            if self.environment.wait_for_shared_lock(try_acquire_lock).await
+                || self.resolve_from_blocks(segment_group).await
+            {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether all replicas of some partition are down, which a query must report without delay.
+    fn lacks_partition(&self) -> bool {
+        let (network, read_plan) = (self.caller.executor.get_network(), &self.caller.read_plan);
+        read_plan.layout.partitions.iter().any(|partition| {
+            let replicas = read_plan.get_replicas(partition.id);
+            replicas.iter().all(|&node| network.get_node_state(node) == NodeState::Down)
+        })
     }
 
     /// Estimates how many keys of `parts` of `table` must be sent to their owners because they have no block.
@@ -295,7 +363,7 @@ impl CacheReader {
         let (reader, segment_group) = (Arc::clone(self), segment_group.to_vec());
         let build = async move {
             for CachedLookup { dimension, .. } in &reader.lookups {
-                if reader.is_cut_recent() {
+                if reader.measure_cut_age() < MAX_BUILD_CUT_AGE {
                     let stale = dimension.take_stale_blocks(true);
                     update_stale_blocks(dimension, stale, &reader.caller).await;
                 }
@@ -333,7 +401,11 @@ impl CacheReader {
     ) -> SqlResult<Option<OwnedMutexGuard<Option<Instant>>>> {
         let mut lock = pin!(Arc::clone(&self.cache.build_failure_time).lock_owned());
         loop {
-            let wait_timeout = self.caller.read_plan.deadline.limit_timeout(BUILD_WAIT_TIMEOUT);
+            let wait_timeout =
+                match self.has_costly_fallback(segment_group) && !self.lacks_partition() {
+                    true => FALLBACK_WAIT_TIMEOUT,
+                    false => self.caller.read_plan.deadline.limit_timeout(BUILD_WAIT_TIMEOUT),
+                };
             let build_progress =
                 tokio::time::timeout(wait_timeout, self.cache.build_progress.notified());
             tokio::select! {
@@ -356,7 +428,13 @@ impl CacheReader {
     }
 
     async fn execute_plans(&self, mut plans: Vec<LookupPlan<'_>>) -> SqlResult<bool> {
-        let (is_cut_recent, mut assemblies) = (self.is_cut_recent(), Vec::new());
+        let (cut_age, mut assemblies) = (self.measure_cut_age(), Vec::new());
+        let is_large = plans.iter().any(LookupPlan::is_large);
+        // A failure of this call after a large build would waste that.
+        let early_response = match is_large {
+            true => Some(self.fetch_changes(&plans).await?),
+            false => None,
+        };
         for plan in &mut plans {
             assemblies.push(self.start_assembly(plan).await?);
             plan.release_other_blocks();
@@ -364,7 +442,13 @@ impl CacheReader {
         let builds = plans.iter().zip(assemblies);
         let builds = builds.map(|(plan, assembly)| self.build_blocks(plan, assembly));
         let builds = try_join_all(builds.collect_vec());
-        let (response, new_blocks) = join(self.fetch_changes(&plans), builds).await;
+        let response = async {
+            match early_response {
+                Some(response) => Ok(response),
+                None => self.fetch_changes(&plans).await,
+            }
+        };
+        let (response, new_blocks) = join(response, builds).await;
         let (response, mut is_complete) = (response?, true);
         for (mut plan, NewBlocks { mut blocks, is_kept }) in plans.into_iter().zip(new_blocks?) {
             let CachedLookup { dimension, columns, .. } = plan.lookup;
@@ -378,7 +462,9 @@ impl CacheReader {
                     match extract_changes(response, dimension.schema.id, label, columns)? {
                         Some(changes) => changes,
                         None => {
-                            if is_cut_recent && response.find_table(dimension.schema.id).is_none() {
+                            if cut_age < MAX_CUT_AGE
+                                && response.find_table(dimension.schema.id).is_none()
+                            {
                                 dimension
                                     .record_incomplete_changes(response, plan.contents.generation);
                                 is_complete = false;
@@ -388,7 +474,7 @@ impl CacheReader {
                     }
                 }
             };
-            if is_kept && is_cut_recent {
+            if is_kept && cut_age < if is_large { MAX_BUILD_CUT_AGE } else { MAX_CUT_AGE } {
                 blocks.iter_mut().try_for_each(|(_, new)| new.apply_changes(&changes))?;
                 self.has_new_blocks.store(true, Ordering::Relaxed);
                 dimension.insert_blocks(&blocks, &self.caller.read_plan.cut.vector);
@@ -572,10 +658,10 @@ impl CacheReader {
         RowRequest { cut: self.caller.read_plan.cut.clone(), label: None, tables: Vec::new() }
     }
 
-    fn is_cut_recent(&self) -> bool {
+    /// Returns how much older the query's cut is than the stable frontier.
+    fn measure_cut_age(&self) -> Duration {
         let stable_time = self.caller.executor.get_replication().get_stable_cut().timestamp;
-        stable_time.0.saturating_sub(self.caller.read_plan.cut.timestamp.0)
-            < MAX_CUT_AGE_MICROSECONDS
+        Duration::from_micros(stable_time.0.saturating_sub(self.caller.read_plan.cut.timestamp.0))
     }
 }
 

@@ -68,6 +68,8 @@ pub(super) struct DimensionCache {
     dimensions: Mutex<HashMap<TableId, Arc<CachedDimension>>>,
     /// When a query last failed to build large blocks. It is locked during such a build.
     pub build_failure_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// Held by the task that sends many keys to their owners because the blocks have failed it.
+    pub fallback_lock: Arc<tokio::sync::Mutex<()>>,
     /// Notified after each successful build of a query, and after each of its waves.
     pub build_progress: tokio::sync::Notify,
 }
