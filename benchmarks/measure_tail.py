@@ -19,7 +19,14 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import local_cluster
-from fault_runs import BENCH_BINARY, Node, enter_network_namespace, kill_node, list_nodes
+from fault_runs import (
+    BENCH_BINARY,
+    Node,
+    enter_network_namespace,
+    fetch_metrics,
+    kill_node,
+    list_nodes,
+)
 from workload import REPOSITORY_DIRECTORY, generate_files
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests" / "system"))
@@ -47,7 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "phases",
         nargs="*",
-        default=["5", "5", "30", "10:slowed", "10:paused", "10:killed", "200"],
+        default=["5", "5", "30", "200", "10:slowed", "10:paused", "10:killed"],
         help="queries a second, optionally with the fault of one node. The first warms the caches",
     )
     return parser.parse_args()
@@ -76,6 +83,11 @@ def inject_fault(fault: str, node: Node, seconds: int) -> Iterator[None]:
         thread.join()
 
 
+def count_query_messages(nodes: list[Node]) -> float:
+    """Return the number of messages that `nodes` have sent for queries."""
+    return sum(fetch_metrics(node)['peer_sent_messages_total{class="query"}'] for node in nodes)
+
+
 def run_phase(
     arguments: argparse.Namespace, phase: str, cluster_directory: Path, record_path: Path
 ) -> None:
@@ -92,13 +104,16 @@ def run_phase(
         *(f"--queries-per-second={rate}", f"--seconds={arguments.seconds}"),
         "--probes-per-second=1",
     ]
-    with inject_fault(fault, list_nodes(cluster_directory)[-1], arguments.seconds):
+    *healthy_nodes, faulty_node = list_nodes(cluster_directory)
+    message_count = count_query_messages(healthy_nodes)
+    with inject_fault(fault, faulty_node, arguments.seconds):
         *samples, report = map(json.loads, subprocess.check_output(command).splitlines())
     line = {
         "phase": phase,
         "completed": report["achieved_queries_per_second"],
         "query_ms": report["all_query_milliseconds"],
         "cpu_seconds": round(samples[-1]["cpu_seconds"] - samples[0]["cpu_seconds"], 1),
+        "query_messages": round(count_query_messages(healthy_nodes) - message_count),
         "load_average": round(os.getloadavg()[0]),
     }
     print(json.dumps(line, separators=(",", ":")), flush=True)

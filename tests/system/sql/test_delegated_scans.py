@@ -97,3 +97,22 @@ def test_repeated_query_survives_the_pause_and_the_loss_of_each_possible_delegat
     for index in REGION_INDEXES[:2]:
         cluster.kill_nodes(index)
         assert sorted(fetch_rows(connections[REGION_INDEXES[2]], query), key=repr) == expected
+
+
+def test_all_coordinators_join_the_dimensions_in_the_same_order(start_cluster):
+    cluster = start_cluster(node_count=NODE_COUNT)
+    cluster.run_statements(
+        "CREATE TABLE sales (sale_id bigint PRIMARY KEY, item_id int, store_id int)",
+        "CREATE TABLE items (item_id int PRIMARY KEY, price int)",
+        "CREATE TABLE stores (store_id int PRIMARY KEY, region int)",
+        "INSERT INTO items SELECT n, n % 100 FROM generate_series(0, 5999) n",
+        "INSERT INTO stores SELECT n, n % 4 FROM generate_series(0, 5002) n",
+        "INSERT INTO sales SELECT n, n % 6000, n % 5003 FROM generate_series(1, 300000) n",
+        "CALL rumordb.wait_until_visible()",
+    )
+    query = f"EXPLAIN SELECT region, sum(price) FROM {JOIN} JOIN stores USING (store_id) GROUP BY 1"
+    scans = {
+        next(line for (line,) in fetch_rows(cluster.connect(index), query) if "fused scan" in line)
+        for index in range(NODE_COUNT)
+    }
+    assert len(scans) == 1, scans

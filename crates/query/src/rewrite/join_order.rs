@@ -27,6 +27,9 @@ const BUILD_COST: f64 = 3.0;
 const NARROW_ROW_BYTES: f64 = 64.0;
 /// A fused scan looks up a table of which it has this many times the rows, and then moves none of its own.
 const MIN_ROWS_PER_LOOKUP_ROW: f64 = 8.0;
+/// A split replaces an earlier one only if that costs this many times as much. Each node estimates from its
+/// own partitions, and must still choose the same order: partial aggregates and delegates serve only one.
+const MIN_COST_RATIO: f64 = 1.02;
 
 /// A set of relations, with one bit for each.
 type RelationSet = usize;
@@ -147,7 +150,7 @@ impl JoinGraph {
                     cross_product_count + usize::from(!has_key),
                     costs[left].1 + costs[right].1 + own_cost,
                 );
-                if cost < costs[set] {
+                if (cost.0, cost.1 * MIN_COST_RATIO) < costs[set] {
                     (costs[set], splits[set]) = (cost, left);
                     is_shuffled[set] = is_shuffled[left] || moves_left;
                 }
