@@ -202,6 +202,27 @@ def test_files_from_before_a_change_give_no_wrong_answer(start_cluster, tmp_path
         run_checked_query(connection)
 
 
+def test_label_with_lost_commits_gives_no_wrong_answer(start_cluster, tmp_path):
+    cluster, generator = start_cluster(1), random.Random(8)
+    load_sales(cluster)
+    cluster.kill_nodes()
+    directory = get_derived_directory(cluster)
+    old_directory = shutil.copytree(
+        directory.parent, tmp_path / "old", ignore=shutil.ignore_patterns(directory.name)
+    )
+    change_rows(start_nodes(cluster), generator)
+    cluster.kill_nodes()
+    wait_until_saved(cluster, start_nodes(cluster))
+    cluster.kill_nodes()
+    shutil.move(directory, old_directory)
+    shutil.rmtree(directory.parent)
+    shutil.move(old_directory, directory.parent)
+    connection = start_nodes(cluster)
+    for _ in range(3):
+        change_rows(connection, generator)
+        run_checked_query(connection)
+
+
 def test_files_beside_a_refilled_replica_give_no_wrong_answer(start_cluster):
     cluster, generator = start_cluster(3), random.Random(7)
     change_rows(load_sales(cluster), generator)

@@ -343,7 +343,7 @@ impl View {
     }
 
     /// Records a search for the changed keys of `dimension`, and returns whether it deserves an index.
-    /// Those of a standby replica would take the memory of the indexes that queries use.
+    /// Those of a standby replica would triple the disk space of the indexes that queries use.
     pub fn record_search(&self, dimension: usize, cut: &Cut) -> bool {
         let mut state = self.state.lock();
         let first_cut = state.first_searches.entry(dimension).or_insert_with(|| cut.clone());
