@@ -6,7 +6,7 @@ use rumordb_replication::{CommitReceipt, CommitRequest};
 use rumordb_types::conflict_rule::{CheckedInserts, UnreadValueRule};
 use rumordb_types::{ClientId, Cut, Mutation, MutationBody, Operation, TableId, TableSchema};
 
-use crate::read_set::{Results, ReturnedRowUses};
+use crate::read_set::{ReselectedValues, Results, ReturnedRowUses, TrailingQueries};
 use crate::{CommitValidator, ReadSet, RowReader, WriteSet};
 
 /// An open transaction. Dropping it rolls it back.
@@ -21,6 +21,7 @@ pub struct Transaction {
     /// The target of its current statement, if that is an `UPDATE` or a `DELETE`.
     pub modified_table: Option<TableId>,
     pub(crate) returned_row_uses: ReturnedRowUses,
+    pub(crate) trailing_queries: TrailingQueries,
     checked_inserts: CheckedInserts,
     unread_tables: Vec<TableId>,
 }
@@ -42,6 +43,7 @@ pub struct PendingCommit {
     validator: CommitValidator,
     returned_row_uses: ReturnedRowUses,
     results: Results,
+    reselected_values: ReselectedValues,
     checked_inserts: CheckedInserts,
     unread_tables: Vec<TableId>,
 }
@@ -59,6 +61,7 @@ impl Transaction {
         self.validator.truncate_mutations(savepoint.mutation_count);
         self.validator.written_schemas.clone_from(&savepoint.written_schemas);
         self.returned_row_uses.truncate_mutations(savepoint.mutation_count);
+        self.trailing_queries.truncate_mutations(savepoint.mutation_count);
         read_set.record_savepoint_rollback();
     }
 
@@ -89,11 +92,13 @@ impl Transaction {
             mut writes,
             validator,
             mut returned_row_uses,
+            trailing_queries,
             checked_inserts,
             unread_tables,
             modified_table: _,
         } = self;
         let results = returned_row_uses.take_results(&writes);
+        let reselected_values = trailing_queries.into_values(&writes);
         let mutations = writes.take_mutations();
         PendingCommit {
             mutations,
@@ -102,6 +107,7 @@ impl Transaction {
             validator,
             returned_row_uses,
             results,
+            reselected_values,
             checked_inserts,
             unread_tables,
         }
@@ -125,7 +131,11 @@ impl PendingCommit {
                 reader,
                 cuts,
                 &mutations,
-                (&self.returned_row_uses, &self.unread_tables),
+                (
+                    &self.returned_row_uses,
+                    std::mem::take(&mut self.reselected_values),
+                    &self.unread_tables,
+                ),
             )
             .await;
         let metadata = self.validator.describe_name_use().build_metadata();

@@ -311,3 +311,30 @@ def test_vacuum_keeps_only_the_write_that_the_deleting_connection_has_not_read(
     connection.execute("VACUUM")
     query = "SELECT kind, lost_values FROM system.conflicts"
     assert fetch_rows(connection, query) == [("missing_row", '{"visits": 50}')]
+
+
+@pytest.mark.parametrize(
+    "query", ["SELECT count(*) FROM stock", "SELECT 1"], ids=["query", "control"]
+)
+def test_deletion_of_own_unread_upserts_is_no_conflict(start_cluster, query):
+    cluster = start_cluster(6, memory_mib=256, thread_count=1)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock SELECT generate_series(100, 140), 0",
+    )
+    connection = connect_separate_client(cluster, 0)
+    connection.execute(query)
+    cluster.run_statements("DELETE FROM stock", "VACUUM")
+    cluster.partition_nodes(0)
+    wait_for_down_nodes(connection, 5)
+    for key in range(12):
+        connection.execute(
+            f"INSERT INTO stock VALUES ({key}, 1) ON CONFLICT (id) DO UPDATE SET quantity = 1"
+        )
+    cluster.heal_partition()
+    wait_for_down_nodes(connection, 0)
+    observer = connect_separate_client(cluster, 1)
+    wait_until(lambda: fetch_value(observer, "SELECT count(*) FROM stock") == 12, 90)
+    connection.execute("CALL rumordb.wait_until_visible()")
+    run_until_visible(connection, "DELETE FROM stock")
+    assert fetch_rows(connection, "SELECT kind, lost_values FROM system.conflicts") == []

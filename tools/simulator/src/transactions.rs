@@ -15,7 +15,7 @@ use rumordb_replication::{CommitReceipt, NodeState, PreparedCommit};
 use rumordb_storage::Storage;
 use rumordb_transaction::{
     Access, MemoryPool, MonotonicClock, PoolShare, ReadSet, Row, RowReader, RowReservation,
-    Savepoint, StatementWrite, Transaction, WriteTarget,
+    Savepoint, ScannedKeys, StatementWrite, Transaction, WriteTarget,
 };
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
@@ -128,7 +128,9 @@ impl Session {
 
     /// Runs a query that may return any row, and returns the value of `key` in its result.
     pub fn scan_table(&mut self, cluster: &Cluster, key: i64) -> SqlResult<Option<i64>> {
-        self.run_query(cluster, key, Access::Scan)
+        let keys = ScannedKeys::new(self.table.schema.clone(), Vec::new(), None, false);
+        keys.record_end(true);
+        self.run_query(cluster, key, Access::KeyedScan(keys))
     }
 
     /// Runs `UPDATE table SET value = value WHERE id = key`. As on a node, the write is accepted even
@@ -192,7 +194,7 @@ impl Session {
         *self.clock.0.lock() = cluster.now;
         self.read_set.start_statement(&self.transaction, None);
         let value = self.read_value(cluster, key)?;
-        self.read_set.record_query(&self.transaction, &self.table, access);
+        self.read_set.record_query(&mut self.transaction, &self.table, access);
         Ok(value)
     }
 

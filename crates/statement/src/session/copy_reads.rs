@@ -2,7 +2,8 @@
 //!
 //! A client may overwrite a value that it has read in an earlier transaction, and that another has changed
 //! since. The rows of a copy have no writers but the copy, so its own transaction cannot list that. It
-//! fails instead, once. A later transaction compares the value with the source of the copy.
+//! fails instead, once. A later transaction compares the value with the source of the copy. If their keys differ,
+//! it compares it with the copy itself, provided that no other session has written the source since the read.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -131,7 +132,7 @@ impl Session {
     /// Records which of the `copies` that have just committed hold no write that the client has not read.
     pub(super) async fn carry_reads_to_copies(&mut self, copies: &CopyScope) {
         for rewritten in &copies.rewritten_tables {
-            if !self.read_set.list_oldest_cuts(&rewritten.table.name).is_empty()
+            if !self.read_set.list_oldest_cuts(rewritten.table.privilege_id).is_empty()
                 && !self.has_unread_writes(rewritten).await
             {
                 let checked_cuts = &mut self.known_writes.checked_cuts;
@@ -146,7 +147,7 @@ impl Session {
             (&rewritten.table, self.node.replication.get_storage().get_catalog());
         let checked_cut =
             self.known_writes.checked_cuts.get(&table.privilege_id).cloned().unwrap_or_default();
-        for (generation, mut start) in self.read_set.list_oldest_cuts(&table.name) {
+        for (generation, mut start) in self.read_set.list_oldest_cuts(table.privilege_id) {
             if generation != table.schema.id {
                 match catalog.find_generation_copy(generation) {
                     Some((commit, _)) if checked_cut.contains_commit(*commit) => {}
@@ -155,19 +156,40 @@ impl Session {
                 }
             }
             start.join(&checked_cut);
-            for [excluded_commits, vector] in
-                self.known_writes.list_foreign_ranges(start, &rewritten.read_cut)
+            if self.has_foreign_writes(table.schema.id, start, &rewritten.read_cut).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Records whether others have written the sources of the copy `table` whose keys differ from its own.
+    pub(super) async fn check_copy_sources(&mut self, table: TableId) {
+        while let Some((source, start)) = self.read_set.find_unchecked_source(table) {
+            let mut end = self.node.replication.get_view().get_readable_cut().vector.clone();
+            end.join(&self.token.vector);
+            let catalog = self.node.replication.get_storage().get_catalog();
+            let copy = catalog.find_generation_copy(source);
+            let has_foreign_writes = !copy.is_some_and(|(commit, _)| end.contains_commit(*commit))
+                || self.has_foreign_writes(source, start, &end).await;
+            self.read_set.record_source_check(source, has_foreign_writes);
+        }
+    }
+
+    /// Returns whether a commit of another session from `start` to `end` has inserted or updated a row of `generation`.
+    async fn has_foreign_writes(
+        &mut self,
+        generation: TableId,
+        start: VersionVector,
+        end: &VersionVector,
+    ) -> bool {
+        for [excluded_commits, vector] in self.known_writes.list_foreign_ranges(start, end) {
+            let filter =
+                WriteFilter { generation, excluded_commits, min_timestamp: HybridTimestamp(0) };
+            if self.summarize_writes(&filter, &Cut { vector, ..Cut::default() }).await
+                == WriteSummary::Written
             {
-                let filter = WriteFilter {
-                    generation: table.schema.id,
-                    excluded_commits,
-                    min_timestamp: HybridTimestamp(0),
-                };
-                if self.summarize_writes(&filter, &Cut { vector, ..Cut::default() }).await
-                    == WriteSummary::Written
-                {
-                    return true;
-                }
+                return true;
             }
         }
         false

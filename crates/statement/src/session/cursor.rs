@@ -11,11 +11,12 @@ use datafusion::sql::sqlparser::ast;
 use futures::channel::oneshot;
 use futures::{StreamExt, TryStreamExt, stream};
 use rumordb_sql::ResultColumn;
-use rumordb_transaction::Reservation;
+use rumordb_transaction::{Reservation, ScannedKeys};
 use rumordb_types::{SqlError, SqlResult, SqlState, VersionVector};
 
 use super::bulk::measure_batch;
 use super::outcome::BatchStream;
+use super::scan_results::{ResultRecipient, collect_scanned_keys};
 use super::{Arguments, Outcome, QueryReads, RowSource, Rows, Session};
 use crate::parser::{CursorDeclaration, FetchStatement};
 
@@ -30,6 +31,8 @@ struct Cursor {
     /// The rest of the last batch that was taken from `batches`.
     pending: Option<RecordBatch>,
     batches: BatchStream,
+    /// The rows of each table that the client has fetched.
+    scans: Vec<Arc<ScannedKeys>>,
     /// The open savepoints that are older than the cursor.
     savepoint_count: usize,
     lifetime: Lifetime,
@@ -108,8 +111,20 @@ impl Session {
         let savepoint_count = self.scope.get_savepoint_count();
         let lifetime = if *is_holdable { Lifetime::Holdable } else { Lifetime::Transaction };
         let _cut_pin = self.scope.cut_pin.clone();
-        let cursor =
-            Cursor { reads, columns, pending: None, batches, savepoint_count, lifetime, _cut_pin };
+        let scans = match std::mem::take(&mut self.snapshot.result_recipient) {
+            ResultRecipient::Cursor(scans) => scans,
+            _ => Vec::new(),
+        };
+        let cursor = Cursor {
+            reads,
+            columns,
+            pending: None,
+            batches,
+            scans,
+            savepoint_count,
+            lifetime,
+            _cut_pin,
+        };
         self.cursors.0.insert(name.to_owned(), cursor);
         Ok(Outcome::Completed("DECLARE CURSOR".to_owned()))
     }
@@ -129,11 +144,15 @@ impl Session {
         };
         let outcome = match *row_limit {
             _ if !returns_rows => {
+                cursor.scans.iter().for_each(|keys| keys.record_end(false));
                 let row_limit = row_limit.unwrap_or(usize::MAX);
                 let row_count = cursor.visit_batches(row_limit, |_| Ok(())).await?;
                 Outcome::Completed(format!("MOVE {row_count}"))
             }
-            None => build_rows(cursor.take_all_rows(name)),
+            None => {
+                let batches = cursor.take_all_rows(name);
+                build_rows(cursor.scans.iter().cloned().fold(batches, collect_scanned_keys))
+            }
             Some(row_limit) => {
                 let (mut batches, mut reservation) = (Vec::new(), Reservation::default());
                 let mut byte_count = 0;
@@ -142,7 +161,13 @@ impl Session {
                     batches.push(batch);
                     reservation.resize_buffer(&self.node, byte_count)
                 };
-                cursor.visit_batches(row_limit, add_batch).await?;
+                let row_count = cursor.visit_batches(row_limit, add_batch).await?;
+                for keys in &cursor.scans {
+                    batches.iter().for_each(|batch| keys.add_batch(batch));
+                    if row_count < row_limit {
+                        keys.record_end(true);
+                    }
+                }
                 build_rows(stream::iter(batches).map(Ok).boxed())
             }
         };

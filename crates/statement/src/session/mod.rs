@@ -307,7 +307,9 @@ impl Session {
         self.scope.has_query |=
             !matches!(plan.kind, PlanKind::Empty | PlanKind::Transaction(_) | PlanKind::Control(_));
         let mutation_count = self.transaction.writes.get_mutation_count();
-        self.record_statement_start(&plan.kind);
+        if let Some(table) = self.record_statement_start(&plan.kind) {
+            Box::pin(self.check_copy_sources(table)).await;
+        }
         match &plan.kind {
             PlanKind::Empty | PlanKind::Transaction(_) => Ok(Outcome::Completed(String::new())),
             PlanKind::Control(statement) => Box::pin(self.execute_control(statement)).await,

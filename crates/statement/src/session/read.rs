@@ -19,7 +19,6 @@ use rumordb_types::{
 };
 
 use super::cut::{LATE_REPLY_TIME, ReadKind};
-use super::scan_results::collect_scanned_keys;
 use super::staging::{SourceRows, WriteSource};
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::KeyLookup;
@@ -62,9 +61,9 @@ impl Session {
             if rows.iter().any(Option::is_none) {
                 self.transaction.record_missing_row(table.schema.id);
             }
-            let access = Access::Lookup(hash_key(&key));
-            self.read_set.record_query(&self.transaction, table, access);
             let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
+            let access = Access::Lookup(hash_key(&key));
+            self.read_set.record_query(&mut self.transaction, table, access);
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
             return Ok(Outcome::Rows(Rows { columns, source, command: "SELECT" }));
@@ -184,7 +183,7 @@ impl Session {
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices, output.completeness);
                 for (table, access) in bound.stored_tables.iter().zip(&accesses) {
-                    self.read_set.record_query(&self.transaction, table, access.clone());
+                    self.read_set.record_query(&mut self.transaction, table, access.clone());
                     self.transaction.record_scan(table.schema.id);
                 }
                 self.activity.add_usage(output.usage.clone());
@@ -198,7 +197,8 @@ impl Session {
             if let Some((index, signal)) = bound.signal_call {
                 batches = self.send_signals(batches, index, signal);
             }
-            let rows = SourceRows::Stream(collect_scanned_keys(batches, accesses));
+            let rows =
+                SourceRows::Stream(self.snapshot.result_recipient.attach_scans(batches, accesses));
             Ok(WriteSource { columns: bound.columns, rows })
         }
         .boxed()

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use rumordb_catalog::CATALOG_TABLE_ID;
 use rumordb_replication::{ReadDeadline, ReadPlan};
 use rumordb_transaction::{MonotonicClock, RowReader, RowReservation, StatementWrite, WriteTarget};
-use rumordb_types::{Cut, NodeId, Operation, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{Cut, NodeId, Operation, SqlResult, TableId, TableSchema, VersionVector};
 
 use super::Session;
+use super::scan_results::ResultRecipient;
 use crate::node::Node;
 use crate::plan::{ConflictAction, PlanKind};
 use crate::values::Row;
@@ -58,8 +59,8 @@ impl RowReader for ReplicaReader<'_> {
 }
 
 impl Session {
-    /// Records the start of the statement `plan`.
-    pub(super) fn record_statement_start(&mut self, plan: &PlanKind) {
+    /// Records the start of the statement `plan`. Returns its target if that needs [`Self::check_copy_sources`].
+    pub(super) fn record_statement_start(&mut self, plan: &PlanKind) -> Option<TableId> {
         let target = super::find_write_target(plan).map(|(table, _)| WriteTarget {
             table,
             recomputes_values: matches!(plan, PlanKind::Modify(modify) if modify.recomputes_values()),
@@ -69,8 +70,11 @@ impl Session {
             PlanKind::Modify(modify) => Some(modify.table.schema.id),
             _ => None,
         };
+        self.snapshot.result_recipient = ResultRecipient::classify_statement(plan);
+        let (table, _) = super::find_write_target(plan)?;
         let storage = self.node.replication.get_storage();
-        self.read_set.record_copied_tables(|| storage.get_catalog());
+        self.read_set.follow_table(table, || storage.get_catalog());
+        self.read_set.find_unchecked_source(table.schema.id).map(|_| table.schema.id)
     }
 
     /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.

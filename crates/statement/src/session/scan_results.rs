@@ -1,13 +1,14 @@
 //! Derives from the plan of a query which rows of its tables it returns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
-use futures::{StreamExt, TryStreamExt};
+use datafusion::sql::sqlparser::ast;
+use futures::{StreamExt, stream};
 use rumordb_catalog::CatalogTable;
 use rumordb_query::find_table_schema;
 use rumordb_transaction::{Access, ScannedKeys};
@@ -15,66 +16,100 @@ use rumordb_types::{TableId, TableSchema};
 
 use super::scan_conditions::{ScanCondition, has_only_row_conditions};
 use super::{BatchStream, Session};
+use crate::plan::PlanKind;
 use crate::plan::query::BoundQuery;
 
-impl Session {
-    /// Returns what `query` returns of each of its stored tables.
-    pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<Access> {
-        let access = classify_plan(&query.plan);
-        let classify_table = |table: &Arc<CatalogTable>| match access {
-            Access::Scan
-                if !self.read_set.is_statement_writing()
-                    && let Some(keys) = match_scanned_keys(
-                        &self.node.session_state,
-                        &query.plan,
-                        &table.schema,
-                    ) =>
+/// Who receives the rows of the queries of a statement.
+#[derive(Default)]
+pub(super) enum ResultRecipient {
+    /// The statement itself, which shows the client none of them.
+    #[default]
+    Server,
+    Client,
+    /// A cursor, which adds the rows to these scans when the client fetches them.
+    Cursor(Vec<Arc<ScannedKeys>>),
+}
+
+impl ResultRecipient {
+    pub fn classify_statement(plan: &PlanKind) -> Self {
+        match plan {
+            PlanKind::Query(query, _) | PlanKind::CopyOut(query, _)
+                if matches!(**query, ast::Statement::Query(_)) =>
             {
-                Access::KeyedScan(keys)
+                Self::Client
             }
-            _ => access.clone(),
+            PlanKind::DeclareCursor(..) => Self::Cursor(Vec::new()),
+            _ => Self::Server,
+        }
+    }
+
+    /// Returns `batches`, the result of a query with `accesses`, for this recipient.
+    pub fn attach_scans(&mut self, batches: BatchStream, accesses: Vec<Access>) -> BatchStream {
+        let scans = accesses.into_iter().filter_map(|access| match access {
+            Access::KeyedScan(keys) => Some(keys),
+            _ => None,
+        });
+        match self {
+            Self::Cursor(cursor_scans) => {
+                *cursor_scans = scans.collect();
+                batches
+            }
+            Self::Server | Self::Client => scans.fold(batches, collect_scanned_keys),
+        }
+    }
+}
+
+impl Session {
+    /// Returns what `query` shows the client of each of its stored tables.
+    pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<Access> {
+        let classify_table = |table: &Arc<CatalogTable>| {
+            if matches!(self.snapshot.result_recipient, ResultRecipient::Server) {
+                return Access::Aggregation;
+            }
+            let (plan, schema) = (&query.plan, &table.schema);
+            match count_scans(plan, schema.id, |_| false) {
+                1.. if count_scans(plan, schema.id, is_aggregation) == 0 => Access::Aggregation,
+                scan_count => {
+                    let state = &self.node.session_state;
+                    Access::KeyedScan(match_scanned_keys(state, plan, schema, scan_count == 1))
+                }
+            }
         };
         query.stored_tables.iter().map(classify_table).collect()
     }
 }
 
-/// Returns `batches`, which add their keys to the keyed scans among `accesses` as they are read.
-pub(super) fn collect_scanned_keys(batches: BatchStream, accesses: Vec<Access>) -> BatchStream {
-    accesses.into_iter().fold(batches, |batches, access| match access {
-        Access::KeyedScan(keys) => batches.inspect_ok(move |batch| keys.add_batch(batch)).boxed(),
-        _ => batches,
-    })
-}
-
-fn classify_plan(plan: &LogicalPlan) -> Access {
-    let mut plans = vec![plan];
-    while let Some(plan) = plans.pop() {
-        match plan {
-            LogicalPlan::Aggregate(aggregate) if !aggregate.aggr_expr.is_empty() => {}
-            _ if plan.inputs().is_empty() => return Access::Scan,
-            _ => plans.extend(plan.inputs()),
+/// Returns `batches`, which add their rows to `keys` as they are read, and then record their end.
+pub(super) fn collect_scanned_keys(
+    mut batches: BatchStream,
+    keys: Arc<ScannedKeys>,
+) -> BatchStream {
+    let poll_batch = move |context: &mut std::task::Context| {
+        let item = std::task::ready!(batches.poll_next_unpin(context));
+        match &item {
+            Some(Ok(batch)) => keys.add_batch(batch),
+            end => keys.record_end(end.is_none()),
         }
-    }
-    Access::Aggregation
+        item.into()
+    };
+    stream::poll_fn(poll_batch).boxed()
 }
 
-/// Returns an empty set, if `plan` may omit rows of the table of `schema`, or names those that it returns.
+fn is_aggregation(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Aggregate(aggregate) if !aggregate.aggr_expr.is_empty())
+}
+
+/// Returns an empty set for the rows that `plan` returns of the table of `schema`.
 fn match_scanned_keys(
     state: &Arc<SessionState>,
     plan: &LogicalPlan,
     schema: &Arc<TableSchema>,
-) -> Option<Arc<ScannedKeys>> {
-    let is_selective = |node: &LogicalPlan| {
-        Ok(match node {
-            LogicalPlan::Filter(filter) => !has_only_row_conditions(filter, schema.id),
-            LogicalPlan::Join(join) => !join.on.is_empty() || join.filter.is_some(),
-            _ => matches!(node, LogicalPlan::Limit(_)),
-        })
-    };
-    if count_scans(plan, schema.id) != 1 {
-        return ScannedKeys::new(schema.clone(), Vec::new(), None, may_omit_rows(plan));
+    is_scanned_once: bool,
+) -> Arc<ScannedKeys> {
+    let may_omit_others = !returns_each_row(plan, schema.id, is_scanned_once);
+    if !is_scanned_once {
+        return ScannedKeys::new(schema.clone(), Vec::new(), None, may_omit_others);
     }
-    let may_omit_others = plan.exists(is_selective).unwrap_or(true);
     let find_column = |index| {
         let (table, column) = find_source_column(plan, index)?;
         (table == schema.id).then_some((column, index))
@@ -93,6 +128,59 @@ fn match_scanned_keys(
         condition.map(|found| Box::new(found) as _),
         may_omit_others,
     )
+}
+
+/// Returns whether a column of `plan` certainly has a value of each row of `table`. With `is_scanned_once`, it
+/// may lack the rows that fail its [`ScanCondition`].
+fn returns_each_row(plan: &LogicalPlan, table: TableId, is_scanned_once: bool) -> bool {
+    // The flag tells whether the result has the values unchanged, so that it shows if a join has no rows.
+    let indices = 0..plan.schema().fields().len();
+    let mut columns = Vec::from_iter(indices.map(|index| ((plan, index), is_scanned_once)));
+    let mut visited = HashSet::new();
+    while let Some(((plan, index), is_unchanged)) = columns.pop() {
+        if !visited.insert((std::ptr::from_ref(plan), index, is_unchanged)) {
+            continue;
+        }
+        let keeps_rows = match plan {
+            LogicalPlan::TableScan(scan) => {
+                if find_table_schema(scan).is_some_and(|schema| schema.id == table) {
+                    return true;
+                }
+                continue;
+            }
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+                let is_unchanged = is_unchanged && plan.inputs().len() == 1;
+                columns
+                    .extend(plan.inputs().into_iter().map(|input| ((input, index), is_unchanged)));
+                continue;
+            }
+            LogicalPlan::Projection(projection) => {
+                let is_unchanged = is_unchanged && find_source_column(plan, index).is_some();
+                let has_one_row = matches!(&*projection.input, LogicalPlan::EmptyRelation(input) if input.produce_one_row);
+                let _ = projection.expr[index].apply(|part| {
+                    let source = match part {
+                        Expr::Column(column) => find_input_column(plan, column),
+                        Expr::ScalarSubquery(query) if has_one_row => Some((&*query.subquery, 0)),
+                        _ => None,
+                    };
+                    columns.extend(source.map(|source| (source, is_unchanged)));
+                    Ok(TreeNodeRecursion::Continue)
+                });
+                continue;
+            }
+            LogicalPlan::Filter(filter) => {
+                is_scanned_once && has_only_row_conditions(filter, table)
+            }
+            LogicalPlan::Join(join) => is_unchanged && join.on.is_empty() && join.filter.is_none(),
+            LogicalPlan::Sort(sort) => sort.fetch.is_none(),
+            _ => matches!(plan, LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Window(_)),
+        };
+        if keeps_rows {
+            let source = find_input_column(plan, &plan.schema().qualified_field(index).into());
+            columns.extend(source.map(|source| (source, is_unchanged)));
+        }
+    }
+    false
 }
 
 fn may_omit_rows(plan: &LogicalPlan) -> bool {
@@ -143,7 +231,12 @@ fn find_input_column<'a>(
     inputs.find_map(|input| Some((input, input.schema().maybe_index_of_column(column)?)))
 }
 
-fn count_scans(plan: &LogicalPlan, table: TableId) -> usize {
+/// Returns the number of the scans of `table` in `plan` that are not below a node that `is_skipped`.
+fn count_scans(
+    plan: &LogicalPlan,
+    table: TableId,
+    is_skipped: impl Fn(&LogicalPlan) -> bool,
+) -> usize {
     let mut scan_count = 0;
     let _ = plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node
@@ -151,7 +244,7 @@ fn count_scans(plan: &LogicalPlan, table: TableId) -> usize {
         {
             scan_count += 1;
         }
-        Ok(TreeNodeRecursion::Continue)
+        Ok(if is_skipped(node) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
     });
     scan_count
 }

@@ -12,6 +12,7 @@ use rumordb_replication::ReadDeadline;
 use rumordb_types::{RetryReason, SqlError};
 
 use super::Session;
+use super::scan_results::ResultRecipient;
 use crate::plan::build_undefined_table_error;
 
 /// The view of the current statement. The next statement starts with a new one.
@@ -28,6 +29,7 @@ pub(super) struct Snapshot {
     pub has_checked_regressed_rows: bool,
     /// Whether the disk of this node has failed an attempt, so that the next one reads other replicas.
     pub avoids_own_node: bool,
+    pub result_recipient: ResultRecipient,
 }
 
 /// Where a statement next looks for an unknown name. It tries each source once, because continual
@@ -60,6 +62,7 @@ impl Session {
             deadline: ReadDeadline::new(Instant::now()),
             has_checked_regressed_rows: false,
             avoids_own_node: false,
+            result_recipient: ResultRecipient::Server,
         };
         self.client_writes.has_fetched_in_statement = false;
     }

@@ -14,8 +14,10 @@ use rumordb_types::{
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
 use super::operations::{RowId, list_operations};
 use super::own_writes::{MAX_WRITTEN_KEY_COUNT, ValueSources};
+use super::selected_tables::CopySource;
 use super::selections::{Selection, Selections};
 use super::{KEYS_PER_READ, RowReader};
+use crate::RowReservation;
 use crate::row::{Row, apply_assignments};
 
 impl Selections {
@@ -28,11 +30,12 @@ impl Selections {
         mutations: &[Mutation],
         earlier_reads: &mut EarlierReads,
     ) -> (Option<VersionVector>, ValueSources) {
-        self.record_absent_keys(mutations);
+        self.absent_rows = self.list_absent_rows(mutations);
         earlier_reads.add_repeated_increments(self.list_repeated_increments(mutations));
         // A write that was accepted without reading has seen the token.
         let current_cut = &transaction_cut.unwrap_or(token).vector;
         let cut = self.find_selection_cut(reader, current_cut, mutations, earlier_reads).await;
+        self.absent_rows = Default::default();
         let sources = match transaction_cut {
             Some(cut) => self.find_value_sources(reader, cut, mutations).await,
             None => ValueSources::default(),
@@ -53,6 +56,7 @@ impl Selections {
         let selections = self.list_selections(mutations);
         if let [selection] = &selections[..]
             && self.is_recent(selection)
+            && !self.precedes_copy(&selection.cut, mutations)
             && !self.has_seen_later_writes(mutations)
         {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
@@ -63,9 +67,9 @@ impl Selections {
                 break;
             }
             // One of the session's own commits may be a copy, which has passed on the values of others.
-            let extended_cut = match self.copied_tables.is_empty() {
-                true => self.writes.extend_cut(VersionVector::clone(cut)),
-                false => VersionVector::clone(cut),
+            let extended_cut = match self.precedes_copy(cut, mutations) {
+                false => self.writes.extend_cut(VersionVector::clone(cut)),
+                true => VersionVector::clone(cut),
             };
             let max_count = MAX_ENTRY_COUNT + 1;
             if is_readable
@@ -74,12 +78,17 @@ impl Selections {
                     .await
             {
                 // The comparison of a value that the session has set ignores its later increments.
-                let build_value = |cell @ (row, column)| {
-                    let increment = self.writes.last_increments.get(&cell).copied();
-                    let is_set = self.writes.find_write_time(row, column).is_some();
-                    ReadValue { row, column, own_increment: increment.filter(|_| is_set) }
+                let list_entries = |cell @ (row, column)| {
+                    let increment = self.writes.last_increments.get(&cell);
+                    let is_set = self.writes.find_write(row, column).is_some();
+                    let own_commits = increment
+                        .filter(|_| is_set)
+                        .into_iter()
+                        .chain(self.writes.unread_upserts.get(&row));
+                    let entries = own_commits.copied().map(Some).pad_using(1, |_| None);
+                    entries.map(move |own_increment| ReadValue { row, column, own_increment })
                 };
-                let values = columns.into_iter().map(build_value).collect();
+                let values = columns.into_iter().flat_map(list_entries).collect();
                 earlier_reads.add_values(cut, &extended_cut, values);
             } else {
                 is_readable = false;
@@ -88,6 +97,11 @@ impl Selections {
             }
         }
         None
+    }
+
+    /// Returns whether a query at `cut` has read the source of a copy that `mutations` write.
+    fn precedes_copy(&self, cut: &VersionVector, mutations: &[Mutation]) -> bool {
+        mutations.iter().any(|mutation| self.find_copy_source(mutation.schema.id, cut).is_some())
     }
 
     /// Returns the sources of `mutations`, whose transaction has read `cut`.
@@ -210,27 +224,17 @@ impl Selections {
         predicate: impl Fn(Option<&Value>, Option<&Value>, i128) -> bool,
     ) -> SqlResult<()> {
         let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
-        let ((mut old_rows, _old_reservation), (new_rows, _new_reservation)) = futures::try_join!(
-            reader.read_rows(schema, &keys, &cuts[0]),
-            reader.read_rows(schema, &keys, &cuts[1]),
-        )?;
         // The cut of a query can hold the staged rows of a copy, but it has shown those of the source.
-        let find_source = |key: &Row| self.find_copied_table(schema, hash_key(key));
-        let indices = keys.iter().positions(|key| applies_own_writes && find_source(key).is_some());
-        let indices = indices.collect_vec();
-        if let Some(source) = indices.first().and_then(|&index| find_source(&keys[index])) {
-            if self.copied_tables[&source.id] {
-                let message =
-                    format!("the source of the copy of table \"{}\" is purged", source.name);
-                return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
-                    .with_retry_reason(RetryReason::DiscardedTable));
+        let source = self.find_copy_source(schema.id, &cuts[0]).filter(|_| applies_own_writes);
+        let read_old_rows = async {
+            match source {
+                Some(source) => read_copied_rows(reader, source, schema, &keys, &cuts[0]).await,
+                None => reader.read_rows(schema, &keys, &cuts[0]).await,
             }
-            let keys = indices.iter().map(|&index| keys[index].clone()).collect_vec();
-            let (rows, _reservation) = reader.read_rows(source, &keys, &cuts[0]).await?;
-            for (index, row) in indices.into_iter().zip(rows) {
-                old_rows[index] = row.map(|row| convert_copied_row(source, schema, &row));
-            }
-        }
+        };
+        let ((old_rows, _old_reservation), (new_rows, _new_reservation)) =
+            futures::try_join!(read_old_rows, reader.read_rows(schema, &keys, &cuts[1]))?;
+        let has_all_rows = source.is_none_or(|source| source.has_equal_keys);
         for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
         {
             let computed = self.writes.computed_assignments.get(&(schema.id, hash_key(&*key)));
@@ -245,11 +249,39 @@ impl Selections {
                 let [old, new] =
                     [&old_row, &new_row].map(|row| row.as_ref().map(|row| &row[index]));
                 let cell = ((schema.id, hash_key(&*key)), schema.columns[index].id);
-                predicate(old, new, self.writes.amounts.get(&cell).copied().unwrap_or(0))
+                (old.is_none() && !has_all_rows)
+                    || predicate(old, new, self.writes.amounts.get(&cell).copied().unwrap_or(0))
             });
         }
         values.retain(|(_, columns)| !columns.is_empty());
         Ok(())
+    }
+}
+
+/// Returns the rows of `keys` in the copy `target` as a query of its `source` at `cut` has shown them. Unless the
+/// keys of both are equal, `None` stands for an unknown row.
+async fn read_copied_rows(
+    reader: &impl RowReader,
+    source: &CopySource,
+    target: &Arc<TableSchema>,
+    keys: &[Row],
+    cut: &VersionVector,
+) -> SqlResult<(Vec<Option<Row>>, RowReservation)> {
+    let CopySource { schema, commit, .. } = source;
+    if source.is_purged {
+        let message = format!("the source of the copy of table \"{}\" is purged", schema.name);
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            .with_retry_reason(RetryReason::DiscardedTable))
+    } else if source.has_equal_keys {
+        let (rows, reservation) = reader.read_rows(schema, keys, cut).await?;
+        let convert_row = |row: Option<Row>| Some(convert_copied_row(schema, target, &row?));
+        Ok((rows.into_iter().map(convert_row).collect(), reservation))
+    } else if source.has_foreign_writes == Some(false) {
+        let mut copy_cut = cut.clone();
+        copy_cut.advance_origin(commit.origin, commit.sequence);
+        reader.read_rows(target, keys, &copy_cut).await
+    } else {
+        Ok((vec![None; keys.len()], RowReservation::default()))
     }
 }
 

@@ -59,8 +59,17 @@ impl EvictedReads {
         }
     }
 
-    pub fn remove_table(&mut self, table: TableId) {
-        self.0.remove(&table);
+    /// Forgets the queries of `table` if the latest of them satisfies `is_removed`.
+    pub fn remove_table(&mut self, table: TableId, is_removed: impl Fn(&Selection) -> bool) {
+        self.0.retain(|&id, read| id != table || !is_removed(&read.selection));
+    }
+
+    /// Makes the queries of `source` count for `target`, which has the same keys.
+    pub fn move_table(&mut self, source: TableId, target: TableId) {
+        let Some(read) = self.0.remove(&source) else { return };
+        if let Some(other) = self.0.insert(target, read) {
+            self.add_read(target, None, &other.selection);
+        }
     }
 
     /// Returns the merged query of the table of `row`, if that may have selected it.
@@ -71,13 +80,8 @@ impl EvictedReads {
         filter.as_ref().is_none_or(has_bits).then_some(selection)
     }
 
-    /// Returns the merged query of `table`.
-    pub fn find_table_selection(&self, table: TableId) -> Option<&Selection> {
-        self.0.get(&table).map(|read| &read.selection)
-    }
-
-    pub fn list_selections(&self) -> impl Iterator<Item = &Selection> {
-        self.0.values().map(|read| &read.selection)
+    pub fn list_selections(&self) -> impl Iterator<Item = (TableId, &Selection)> {
+        self.0.iter().map(|(&table, read)| (table, &read.selection))
     }
 }
 

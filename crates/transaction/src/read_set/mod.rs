@@ -2,6 +2,7 @@
 //!
 //! `selections` remembers queries, with the keys in their results (`scanned_keys`, `omitted_rows`) and the
 //! session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`).
+//! They can follow a write of their transaction (`trailing_queries`), or precede a copy (`selected_tables`).
 //! `returned_rows` remembers the values of `RETURNING` clauses.
 //! A commit compares what it overwrites with those (`comparison`), and names each value that another
 //! session has changed in between (`earlier_reads`).
@@ -14,7 +15,9 @@ mod operations;
 mod own_writes;
 mod returned_rows;
 mod scanned_keys;
+mod selected_tables;
 mod selections;
+mod trailing_queries;
 mod unread_rows;
 
 use std::sync::Arc;
@@ -29,12 +32,13 @@ use rumordb_types::{
 };
 pub use scanned_keys::{RowCondition, ScannedKeys};
 pub use selections::Access;
+pub(crate) use trailing_queries::{ReselectedValues, TrailingQueries};
 
 use self::earlier_reads::EarlierReads;
 use self::operations::{list_operations, overwrites_values};
 use self::own_writes::ValueSources;
 use self::returned_rows::ReturnedRows;
-use self::selections::{MAX_EARLIER_ROW_COUNT, Selections};
+use self::selections::Selections;
 use self::unread_rows::UnreadRows;
 use crate::{Row, RowReservation, Transaction};
 
@@ -125,14 +129,26 @@ impl ReadSet {
         self.selections.start_statement(target, transaction.writes.get_mutation_count() > 0);
     }
 
-    /// Records which of the tables that the session has read, and whose names it now writes, the catalog has copied.
-    pub fn record_copied_tables(&mut self, get_catalog: impl Fn() -> Arc<Catalog>) {
-        let Selections { replaced_tables, copied_tables, .. } = &mut self.selections;
-        for id in replaced_tables.values().map(|schema| schema.id) {
-            let catalog = get_catalog();
-            copied_tables
-                .extend(catalog.find_generation_copy(id).map(|_| (id, catalog.is_purged(id))));
-        }
+    /// Makes the queries of the tables that `table` has replaced count for the current statement, which
+    /// writes it. `get_catalog` returns the committed catalog.
+    pub fn follow_table(
+        &mut self,
+        table: &CatalogTable,
+        get_catalog: impl FnOnce() -> Arc<Catalog>,
+    ) {
+        self.selections.writes.record_commit_id(self.last_commit);
+        self.selections.follow_table(table, get_catalog);
+    }
+
+    /// Returns a source of the copy `table` whose rows cannot be matched by their keys, with commits that its
+    /// queries have read, until [`Self::record_source_check`] has been called for it.
+    pub fn find_unchecked_source(&self, table: TableId) -> Option<(TableId, VersionVector)> {
+        self.selections.find_unchecked_source(table)
+    }
+
+    /// Records whether other sessions have written `source` after those commits.
+    pub fn record_source_check(&mut self, source: TableId, has_foreign_writes: bool) {
+        self.selections.record_source_check(source, has_foreign_writes);
     }
 
     /// Records that the next commit fills `tables` with copies, which do not count as writes of the client.
@@ -140,46 +156,39 @@ impl ReadSet {
         self.selections.copy_targets = tables;
     }
 
-    /// Returns the tables of which queries have returned rows under `name`, each with the commits that all
-    /// those queries have read.
-    pub fn list_oldest_cuts(&self, name: &str) -> Vec<(TableId, VersionVector)> {
-        let tables = self.selections.list_selected_tables(name);
-        tables.filter_map(|table| Some((table, self.selections.find_oldest_cut(table)?))).collect()
-    }
-
-    /// Returns whether the current statement writes, so that its queries return no rows to the client.
-    pub fn is_statement_writing(&self) -> bool {
-        self.selections.is_statement_writing
+    /// Returns the generations of the table with `privilege_id` of which queries have returned rows, each with
+    /// commits that all those queries have read.
+    pub fn list_oldest_cuts(&self, privilege_id: TableId) -> Vec<(TableId, VersionVector)> {
+        self.selections.list_oldest_cuts(privilege_id)
     }
 
     /// Records that a query at the cut of `transaction` has read `table`.
     pub fn record_query(
         &mut self,
-        transaction: &Transaction,
+        transaction: &mut Transaction,
         table: &CatalogTable,
         access: Access,
     ) {
         self.advance_time();
         let (selections, writes, id) = (&mut self.selections, &transaction.writes, table.schema.id);
-        if !selections.is_statement_writing {
-            self.returned_rows.record_query(id, &access);
-        }
-        selections.add_reselected_rows(self.last_commit);
+        let is_table_written = writes.list_mutations(id).next().is_some();
+        self.returned_rows.record_query(id, &access);
         selections.writes.record_commit_id(self.last_commit);
-        // A query of a row that its transaction has inserted reads no cut.
-        if let Access::Lookup(key_hash) = access
-            && writes.get_mutation_count() > 0
-            && selections.trailing_rows.len() < MAX_EARLIER_ROW_COUNT
-        {
-            selections.trailing_rows.insert((id, key_hash));
+        if !selections.is_statement_writing {
+            selections.record_table(table);
+        }
+        if is_table_written {
+            // A query of a row that its transaction has inserted reads no cut.
+            let (mutation_count, has_cut) =
+                (writes.get_mutation_count(), transaction.cut.is_some());
+            transaction.trailing_queries.add_query((id, &access), mutation_count, has_cut);
         }
         if let Some(cut) = &transaction.cut {
             if let Access::KeyedScan(keys) = &access
-                && writes.list_mutations(id).next().is_none()
+                && !is_table_written
             {
                 keys.cut.get_or_init(|| cut.vector.clone());
             }
-            selections.record_table_name(table);
             selections.add_query((id, access), &cut.vector, writes);
         }
     }
@@ -190,13 +199,14 @@ impl ReadSet {
     }
 
     /// Returns what a commit of `mutations` has seen, given the cut of its transaction's own reads, its
-    /// `uses` of returned values and the tables that it has written without a read. `None` stands for `token`, whose timestamp may advance.
+    /// `uses` of returned values, its `reselected` values and the tables that it has written without a read.
+    /// `None` stands for `token`, whose timestamp may advance.
     pub(crate) async fn choose_read_cut(
         &mut self,
         reader: &impl RowReader,
         (cut, token): (Option<&Cut>, &mut Cut),
         mutations: &[Mutation],
-        (uses, unread_tables): (&ReturnedRowUses, &[TableId]),
+        (uses, reselected, unread_tables): (&ReturnedRowUses, ReselectedValues, &[TableId]),
     ) -> Option<ReadCut> {
         let mut earlier_reads = EarlierReads::default();
         if uses.has_overwrites() {
@@ -204,7 +214,6 @@ impl ReadSet {
         }
         let (mut selection_cut, mut sources) = (None, ValueSources::default());
         self.advance_time();
-        self.selections.add_reselected_rows(self.last_commit);
         if self.selections.remove_old_selections() {
             self.selections.writes.record_commit_id(self.last_commit);
             self.selections.remove_outdated_writes(mutations);
@@ -218,15 +227,21 @@ impl ReadSet {
             self.advance_time();
         }
         self.selections.add_deferred_queries();
+        self.selections.reselection = None;
+        if !reselected.values.is_empty() {
+            let cut =
+                cut.map_or_else(|| follow_visible_cut(reader, token), |cut| cut.vector.clone());
+            for (table, key_hash) in reselected.rows_without_cut {
+                self.selections.add_selection(table, Access::Lookup(key_hash), &cut);
+            }
+            self.selections.reselection = Some((reselected.values, cut));
+        }
         let copy_targets = std::mem::take(&mut self.selections.copy_targets);
         if self.selections.remove_old_selections() {
             self.selections.remove_outdated_writes(mutations);
             for written in mutations.split(|mutation| copy_targets.contains(&mutation.schema.id)) {
                 self.selections.writes.record_commit(written, &sources, self.selections.now);
             }
-        }
-        if !self.selections.trailing_rows.is_empty() {
-            self.selections.record_reselected_rows(mutations, follow_visible_cut(reader, token));
         }
         let read_cut = selection_cut.or_else(|| Some(cut?.vector.clone())).or_else(|| {
             // The inserts of a new connection follow every deletion that is visible at its node.
@@ -262,6 +277,7 @@ impl ReadSet {
         };
         self.advance_time();
         self.last_commit = Some(*id);
+        self.selections.add_reselection(*id);
         self.unread_rows.finish_commit(*id);
         self.returned_rows.record_commit(*id, results, cut.map(|cut| cut.vector), &token.vector);
     }

@@ -42,7 +42,7 @@ impl ReadSet {
             || keyed_scans
                 .iter()
                 .any(|(table, _, scan)| *table == schema.id && !self.selections.is_recent(scan));
-        scans.retain(|keys| keys.needs_rows() && keys.schema == *schema);
+        scans.retain(|keys| keys.needs_rows());
         if scans.is_empty() {
             return;
         }
@@ -56,14 +56,17 @@ impl ReadSet {
         let keys: Vec<Row> = (operations.iter().filter(has_other_source).take(MAX_KEY_COUNT))
             .map(|operation| operation.iter_key(schema).cloned().collect())
             .collect();
+        // The columns of a scan of an earlier definition do not apply to the rows.
+        for scan in scans.extract_if(.., |scan| scan.schema != *schema) {
+            scan.check_rows(&keys, &[]);
+        }
         if !keys.is_empty() {
             Box::pin(exclude_keys(reader, schema, &keys, &scans)).await;
         }
     }
 }
 
-/// Removes `keys` from those of `scans` that have omitted their rows. A key stays if
-/// it had no row, or if that cannot be read.
+/// Removes `keys` from those of `scans` that have omitted their rows. A key stays if its row cannot be read.
 async fn exclude_keys(
     reader: &impl RowReader,
     schema: &Arc<TableSchema>,
@@ -88,7 +91,7 @@ async fn exclude_keys(
         } else {
             continue;
         };
-        scan.exclude_rows(rows);
+        scan.check_rows(keys, rows);
     }
     Some(())
 }

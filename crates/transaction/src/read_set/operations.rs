@@ -8,6 +8,9 @@ use rumordb_types::{
 /// A table and the hash of a primary key.
 pub(super) type RowId = (TableId, u64);
 
+/// A row, and a column or with `None` all.
+pub(super) type Cell = (RowId, Option<ColumnId>);
+
 pub(super) fn list_operations(
     mutations: &[Mutation],
 ) -> impl Iterator<Item = (&TableSchema, &Operation)> {
@@ -34,6 +37,15 @@ pub(super) fn inserts_row(operation: &Operation) -> bool {
             | Operation::InsertNew { .. }
             | Operation::Upsert { branch: UpsertBranch::Insert, .. }
     )
+}
+
+/// Returns whether the statement of `operation` has written or removed a whole row.
+pub(super) fn replaces_row(operation: &Operation) -> bool {
+    inserts_row(operation)
+        || !matches!(
+            operation,
+            Operation::Update { .. } | Operation::Upsert { .. } | Operation::Skip { .. }
+        )
 }
 
 /// Returns whether `operation` replaces values without a conflict if it has seen them.

@@ -7,10 +7,11 @@ use std::time::Duration;
 use rumordb_types::provenance::measure_values;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, Mutation, MutationBody, Operation, OriginId, TableId,
-    TableSchema, VersionVector,
+    TableSchema, UpsertBranch, VersionVector,
 };
 
-use super::operations::{RowId, identify_row, inserts_row};
+use super::operations::{Cell, RowId, identify_row, replaces_row};
+use super::selections::Selection;
 
 /// The number of written rows that a session remembers. Of further rows it remembers only the commits.
 pub(super) const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
@@ -42,6 +43,10 @@ pub(super) struct OwnWrites {
     pub last_computations: HashMap<(RowId, ColumnId), CommitId>,
     /// The values that the session's last commit has computed so.
     pending_computations: Vec<(RowId, ColumnId)>,
+    /// The first commit that may have inserted each row, by an upsert that could not read it.
+    pub unread_upserts: HashMap<RowId, CommitId>,
+    /// The rows of such upserts of the session's last commit.
+    pending_upserts: Vec<RowId>,
     /// The other assignments whose results the session does not know, in order.
     pub computed_assignments: HashMap<RowId, Vec<Assignment>>,
     /// The tables with rows that `rows` has no room for.
@@ -60,10 +65,18 @@ pub(super) struct LastWrite {
     pub time: Duration,
     /// Whether it has ever set a value, and so knows more of the row than its earlier queries have shown.
     pub has_overwrite: bool,
-    /// The time of the last write of each column, except for increments. `None` stands for all.
-    column_times: Vec<(Option<ColumnId>, Duration)>,
+    /// The last write of each column, except for increments, oldest first.
+    column_writes: Vec<ColumnWrite>,
     /// The columns with entries in [`OwnWrites`].
     columns: Vec<ColumnId>,
+}
+
+struct ColumnWrite {
+    /// `None` stands for all.
+    column: Option<ColumnId>,
+    time: Duration,
+    /// Stands for the queries of the same transaction that have shown the value.
+    reselection: Option<Selection>,
 }
 
 /// What the values of a commit were computed from.
@@ -113,8 +126,9 @@ impl OwnWrites {
     pub(super) fn remove_values(&mut self, row: RowId) {
         self.rows.remove(&row);
         self.computed_assignments.remove(&row);
+        self.unread_upserts.remove(&row);
         let Some(last_write) = self.last_writes.get_mut(&row) else { return };
-        last_write.column_times.clear();
+        last_write.column_writes.clear();
         for column in std::mem::take(&mut last_write.columns) {
             self.amounts.remove(&(row, column));
             self.last_increments.remove(&(row, column));
@@ -122,13 +136,75 @@ impl OwnWrites {
         }
     }
 
-    /// Returns the time of the session's last write of `column` in `row` that is no increment, if it has set that value.
-    pub(super) fn find_write_time(&self, row: RowId, column: ColumnId) -> Option<Duration> {
+    /// Returns the time of the session's last write of `column` in `row` that is no increment, if it has set
+    /// that value, and the query of the same transaction that has shown it.
+    pub(super) fn find_write(
+        &self,
+        row: RowId,
+        column: ColumnId,
+    ) -> Option<(Duration, Option<&Selection>)> {
         self.rows.get(&row).filter(|columns| contains_column(columns, column))?;
         let last_write = self.last_writes.get(&row)?;
-        let times = last_write.column_times.iter();
-        let times = times.filter(|(written, _)| written.is_none_or(|written| written == column));
-        Some(times.map(|(_, time)| *time).max().unwrap_or(last_write.time))
+        let mut writes = last_write.column_writes.iter();
+        let write = writes.rfind(|write| write.column.is_none_or(|written| written == column));
+        Some(
+            write.map_or((last_write.time, None), |write| (write.time, write.reselection.as_ref())),
+        )
+    }
+
+    /// Records that `selection` has shown the last write of `column` in `row`.
+    pub(super) fn record_reselection(&mut self, (row, column): Cell, selection: &Selection) {
+        let writes =
+            self.last_writes.get_mut(&row).into_iter().flat_map(|last| &mut last.column_writes);
+        for write in writes.filter(|write| write.column == column) {
+            write.reselection = Some(selection.clone());
+        }
+    }
+
+    /// Makes the writes of `source` count for its copy `target`, whose only writer is the copy.
+    pub(super) fn move_rows(
+        &mut self,
+        source: TableId,
+        target: TableId,
+        map_column: impl Fn(ColumnId) -> ColumnId,
+    ) {
+        let rows: Vec<_> = self.last_writes.keys().filter(|row| row.0 == source).copied().collect();
+        for row in rows {
+            let new_row = (target, row.1);
+            let (columns, computed) =
+                (self.rows.remove(&row), self.computed_assignments.remove(&row));
+            let Some(last_write) = self.last_writes.get_mut(&row) else { continue };
+            let (mut column_writes, old_columns) =
+                (std::mem::take(&mut last_write.column_writes), last_write.columns.clone());
+            let (time, has_overwrite) = (last_write.time, last_write.has_overwrite);
+            if !self.last_writes.contains_key(&new_row) {
+                for &column in &old_columns {
+                    let amount = self.amounts.get(&(row, column)).copied();
+                    self.amounts
+                        .extend(amount.map(|amount| ((new_row, map_column(column)), amount)));
+                }
+                let map_columns = |columns: Vec<Option<ColumnId>>| {
+                    columns.into_iter().map(|column| column.map(&map_column)).collect()
+                };
+                self.rows.extend(columns.map(|columns| (new_row, map_columns(columns))));
+                if let Some(mut computed) = computed {
+                    computed.iter_mut().for_each(|found| found.column = map_column(found.column));
+                    self.computed_assignments.insert(new_row, computed);
+                }
+                column_writes
+                    .iter_mut()
+                    .for_each(|write| write.column = write.column.map(&map_column));
+                let columns = old_columns.into_iter().map(&map_column).collect();
+                self.last_writes
+                    .insert(new_row, LastWrite { time, has_overwrite, column_writes, columns });
+            }
+            self.remove_values(row);
+            self.last_writes.remove(&row);
+        }
+        self.recent_rows.iter_mut().filter(|row| row.0 == source).for_each(|row| row.0 = target);
+        if self.unlisted_tables.remove(&source) {
+            self.unlisted_tables.insert(target);
+        }
     }
 
     fn add_row(
@@ -148,14 +224,18 @@ impl OwnWrites {
         if last_write.time < self.start_time.unwrap_or(now) || self.recent_rows.is_empty() {
             self.recent_rows.push(row);
         }
+        if matches!(operation, Operation::Upsert { branch: UpsertBranch::Unknown, .. }) {
+            self.pending_upserts.push(row);
+        }
+        let build_write = |column| ColumnWrite { column, time: now, reselection: None };
         match operation {
             Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. }
-                if !inserts_row(operation) =>
+                if !replaces_row(operation) =>
             {
                 for assignment @ Assignment { column, action } in assignments {
                     if !action.is_increment() {
-                        last_write.column_times.retain(|(written, _)| *written != Some(*column));
-                        last_write.column_times.push((Some(*column), now));
+                        last_write.column_writes.retain(|write| write.column != Some(*column));
+                        last_write.column_writes.push(build_write(Some(*column)));
                     }
                     if !last_write.columns.contains(column) {
                         last_write.columns.push(*column);
@@ -195,7 +275,7 @@ impl OwnWrites {
             }
             _ => {
                 columns.push(None);
-                last_write.column_times = vec![(None, now)];
+                last_write.column_writes = vec![build_write(None)];
             }
         }
         columns.sort_unstable();
@@ -228,6 +308,11 @@ impl OwnWrites {
             .extend(increments.filter_map(|(value, _)| Some((value, last_commit?))));
         let computations = self.pending_computations.drain(..);
         self.last_computations.extend(computations.filter_map(|value| Some((value, last_commit?))));
+        for (row, commit) in
+            self.pending_upserts.drain(..).filter_map(|row| Some((row, last_commit?)))
+        {
+            self.unread_upserts.entry(row).or_insert(commit);
+        }
         if let Some(CommitId { origin, sequence }) = self.start_time.and(last_commit) {
             let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
             if sequences.end() + 1 == sequence {

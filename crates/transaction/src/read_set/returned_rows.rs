@@ -133,8 +133,6 @@ impl ReturnedRows {
         match access {
             _ if self.rows.is_empty() => {}
             Access::Lookup(key_hash) => drop(self.rows.remove(&(table, *key_hash))),
-            Access::Scan => self.rows.retain(|row, _| row.0 != table),
-            Access::KeyedScan(keys) if !keys.is_exact() => {}
             Access::KeyedScan(keys) => {
                 self.scans.push_back((table, keys.clone(), self.commit_count));
                 if self.scans.len() > MAX_SCAN_COUNT {
@@ -246,7 +244,7 @@ impl ReturnedRows {
                 && !self.scans.iter().any(|(table, keys, commit_count)| {
                     *table == row.0
                         && value.commit_number < *commit_count
-                        && keys.may_contain_key(row.1)
+                        && keys.has_returned_key(row.1)
                 })
         });
         self.rows.entry(row).or_insert(values)

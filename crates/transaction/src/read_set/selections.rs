@@ -23,7 +23,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rumordb_catalog::CatalogTable;
 use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::{
     Assignment, CommitId, Mutation, MutationBody, Operation, TableId, TableSchema, VersionVector,
@@ -31,9 +30,10 @@ use rumordb_types::{
 
 use super::evicted_reads::EvictedReads;
 use super::operations::{
-    RowId, identify_row, inserts_row, list_operations, overwrites_column, overwrites_values,
+    Cell, RowId, identify_row, inserts_row, list_operations, overwrites_column, overwrites_values,
 };
 use super::own_writes::{MAX_WRITTEN_KEY_COUNT, OwnWrites};
+use super::selected_tables::{CopySource, SelectedTable};
 use super::{ScannedKeys, WriteTarget};
 use crate::WriteSet;
 
@@ -45,7 +45,7 @@ const MAX_SELECTION_COUNT: usize = 32;
 /// The number of keyed scans that it remembers of all tables. Each table has up to `MAX_SELECTION_COUNT`.
 const MAX_KEYED_SCAN_COUNT: usize = 128;
 /// The number of earlier queries by key that it remembers, and of the entries in all their cuts.
-pub(super) const MAX_EARLIER_ROW_COUNT: usize = 1024;
+const MAX_EARLIER_ROW_COUNT: usize = 1024;
 const MAX_EARLIER_ENTRY_COUNT: usize = 8192;
 /// One in this many of them is evicted at a time, because finding the oldest takes a pass over all.
 const EVICTED_SHARE: usize = 16;
@@ -63,29 +63,29 @@ pub(super) struct Selections {
     pub earlier_rows: HashMap<RowId, Selection>,
     pub evicted_reads: EvictedReads,
     run_start_time: Duration,
-    /// The last two tables that each name stood for in those queries. `TRUNCATE`, a swap and a copy give it another.
-    selected_tables: HashMap<String, Vec<Arc<TableSchema>>>,
-    /// For each table that the open transaction writes, the one that its name stood for.
-    pub replaced_tables: HashMap<TableId, Arc<TableSchema>>,
-    /// Those of the former tables that a copy has replaced, each with whether its rows are purged.
-    pub copied_tables: HashMap<TableId, bool>,
+    /// The tables of those queries, in the order of their first ones.
+    pub selected_tables: Vec<SelectedTable>,
+    /// For each table that the open transaction writes, the selected one that it has replaced, unless by a committed copy.
+    pub replaced_tables: HashMap<TableId, TableId>,
+    /// The sources of each copy that has taken over their queries, oldest first.
+    pub copy_sources: HashMap<TableId, Vec<CopySource>>,
     /// The tables that the next commit fills with copies. The client does not know their values.
     pub copy_targets: Vec<TableId>,
     /// The queries of the open transaction that have followed its write of a selected row. They must
     /// not replace the source of that write before its commit.
     pub deferred_queries: VecDeque<(TableId, Access, Arc<VersionVector>)>,
-    /// The tables and key hashes of those queries. They are the source of the writes that follow them.
-    deferred_keys: HashSet<(TableId, Option<u64>)>,
-    /// The scans in `deferred_queries` whose returned primary keys are known.
+    /// The rows of the lookups among those queries. They are the source of the writes that follow them.
+    deferred_rows: HashSet<RowId>,
+    /// The scans among them.
     pub deferred_scans: Vec<(TableId, Arc<ScannedKeys>)>,
     /// The selected rows that the open transaction has written before such a query of them.
     earlier_written_rows: HashSet<RowId>,
     /// The number of mutations of each table that `earlier_written_rows` reflects.
     examined_mutation_counts: HashMap<TableId, usize>,
-    /// The rows that the open transaction has selected by key since its last write.
-    pub trailing_rows: HashSet<RowId>,
-    /// The rows that the session's last commit has inserted, and that its transaction has then selected.
-    reselection: Option<(Vec<RowId>, Selection)>,
+    /// The keys that the running commit inserts before any other write of them.
+    pub absent_rows: HashSet<RowId>,
+    /// The values of the running commit that its queries have shown, and the cut of those.
+    pub reselection: Option<(HashSet<Cell>, VersionVector)>,
     pub writes: OwnWrites,
     /// Whether the current statement writes, so that its queries return no rows to the client.
     pub is_statement_writing: bool,
@@ -108,11 +108,9 @@ pub(super) struct Selection {
 pub enum Access {
     /// The row with this key hash.
     Lookup(u64),
-    /// Any rows.
-    Scan,
     /// The rows with these keys. For all others it counts as an aggregation.
     KeyedScan(Arc<ScannedKeys>),
-    /// Only aggregates. Such a query is the source of a write only if no other query is.
+    /// Only aggregates, or nothing. Such a query is the source of a write only if no other query is.
     Aggregation,
 }
 
@@ -120,7 +118,7 @@ impl Access {
     fn get_key_hash(&self) -> Option<u64> {
         match self {
             Access::Lookup(key_hash) => Some(*key_hash),
-            Access::Scan | Access::KeyedScan(_) | Access::Aggregation => None,
+            Access::KeyedScan(_) | Access::Aggregation => None,
         }
     }
 }
@@ -135,20 +133,34 @@ impl Selections {
     pub fn start_statement(&mut self, target: Option<WriteTarget>, has_writes: bool) {
         if !has_writes {
             self.add_deferred_queries();
-            self.trailing_rows.clear();
             self.has_writing_scan = false;
             self.recomputed_tables.clear();
             self.replaced_tables.clear();
-            self.copied_tables.clear();
         }
+        self.merge_full_scans();
         self.is_statement_writing = target.is_some();
         if let Some(WriteTarget { table, recomputes_values }) = target {
-            self.trailing_rows.clear();
             *self.recomputed_tables.entry(table.schema.id).or_insert(true) &= recomputes_values;
-            let mut schemas = self.selected_tables.get(&table.name).into_iter().flatten();
-            if let Some(selected) = schemas.rfind(|schema| schema.id != table.schema.id) {
-                self.replaced_tables.insert(table.schema.id, selected.clone());
-            }
+        }
+    }
+
+    /// Replaces the earlier queries of a table by a scan whose client has received all its rows.
+    fn merge_full_scans(&mut self) {
+        while let Some(index) =
+            self.keyed_scans.iter().rposition(|scan| scan.1.has_returned_table())
+            && let Some((table, _, scan)) = self.keyed_scans.remove(index)
+        {
+            self.remove_queries(table, scan.time);
+            self.evict_oldest_selection();
+            self.insert_selection((table, None), scan);
+        }
+    }
+
+    /// Makes `selection` the query of `key`, unless that has a later one which is at least as exact.
+    fn insert_selection(&mut self, key: (TableId, Option<u64>), selection: Selection) {
+        let get_rank = |selection: &Selection| (!selection.is_aggregated, selection.time);
+        if self.selections.get(&key).is_none_or(|other| get_rank(other) < get_rank(&selection)) {
+            self.selections.insert(key, selection);
         }
     }
 
@@ -173,13 +185,17 @@ impl Selections {
                 let is_full = scans.count() >= MAX_SELECTION_COUNT
                     || self.deferred_scans.len() >= MAX_KEYED_SCAN_COUNT;
                 let access = match access {
-                    Access::KeyedScan(_) if is_full => Access::Scan,
+                    Access::KeyedScan(keys) if is_full => {
+                        Access::KeyedScan(ScannedKeys::new(keys.schema.clone(), vec![], None, true))
+                    }
                     access => access,
                 };
                 match &access {
-                    Access::Aggregation => {}
-                    Access::KeyedScan(keys) => self.deferred_scans.push((table, keys.clone())),
-                    _ => drop(self.deferred_keys.insert((table, access.get_key_hash()))),
+                    Access::Lookup(key_hash) => drop(self.deferred_rows.insert((table, *key_hash))),
+                    Access::KeyedScan(keys) if !is_full => {
+                        self.deferred_scans.push((table, keys.clone()));
+                    }
+                    Access::KeyedScan(_) | Access::Aggregation => {}
                 }
                 self.deferred_queries.push_back((table, access, cut));
             }
@@ -219,13 +235,7 @@ impl Selections {
 
     /// Returns whether a write of `buffer` replaces a value that was selected at another cut than `cut`.
     fn has_earlier_source(&self, cut: &VersionVector, buffer: &WriteSet) -> bool {
-        let earlier = self.earlier_rows.values();
-        let mut selections = self
-            .selections
-            .values()
-            .chain(earlier)
-            .chain(self.evicted_reads.list_selections())
-            .chain(self.keyed_scans.iter().map(|(.., selection)| selection))
+        let mut selections = (self.list_table_selections().map(|(_, selection)| selection))
             .dedup_by(|left, right| Arc::ptr_eq(&left.cut, &right.cut));
         let mutations =
             self.recomputed_tables.keys().flat_map(|&table| buffer.list_mutations(table));
@@ -239,108 +249,78 @@ impl Selections {
             )
     }
 
-    pub fn record_table_name(&mut self, table: &CatalogTable) {
-        let last = self.selected_tables.get(&table.name).and_then(|schemas| schemas.last());
-        if self.is_statement_writing || last.is_some_and(|last| last.id == table.schema.id) {
-            return;
-        }
-        if self.selected_tables.len() >= 2 * MAX_SELECTION_COUNT {
-            let is_selected =
-                |schema: &Arc<TableSchema>| self.selections.keys().any(|(id, _)| *id == schema.id);
-            self.selected_tables.retain(|_, schemas| schemas.iter().any(is_selected));
-        }
-        let schemas = self.selected_tables.entry(table.name.clone()).or_default();
-        schemas.push(table.schema.clone());
-        schemas.drain(..schemas.len().saturating_sub(2));
+    /// Iterates over all queries that are not deferred, each with its table.
+    pub fn list_table_selections(&self) -> impl Iterator<Item = (TableId, &Selection)> {
+        (self.selections.iter().map(|(key, selection)| (key.0, selection)))
+            .chain(self.earlier_rows.iter().map(|(row, selection)| (row.0, selection)))
+            .chain(self.evicted_reads.list_selections())
+            .chain(self.keyed_scans.iter().map(|(table, _, selection)| (*table, selection)))
+    }
+
+    /// Iterates over the queries with rows of `table`.
+    fn list_row_selections(&self, table: TableId) -> impl Iterator<Item = &Selection> {
+        let selections = self.list_table_selections();
+        selections
+            .filter_map(move |(id, found)| (id == table && !found.is_aggregated).then_some(found))
     }
 
     /// Returns the commits that all queries with rows of `table` have read.
     pub fn find_oldest_cut(&self, table: TableId) -> Option<VersionVector> {
-        let latest =
-            self.selections.iter().filter(|(key, found)| key.0 == table && !found.is_aggregated);
-        let earlier = self.earlier_rows.iter().filter(|(row, _)| row.0 == table);
-        let scans = self.keyed_scans.iter().filter(|scan| scan.0 == table);
-        let mut selections = (latest.map(|entry| entry.1).chain(earlier.map(|entry| entry.1)))
-            .chain(scans.map(|scan| &scan.2))
-            .chain(self.evicted_reads.find_table_selection(table));
+        let mut selections = self.list_row_selections(table);
         let mut cut = VersionVector::clone(&selections.next()?.cut);
         selections.for_each(|selection| cut.meet(&selection.cut));
         Some(cut)
     }
 
-    /// Iterates over the last tables that queries have read under `name`.
-    pub fn list_selected_tables(&self, name: &str) -> impl Iterator<Item = TableId> {
-        self.selected_tables.get(name).into_iter().flatten().map(|schema| schema.id)
+    /// Makes the queries of `source` count for the same keys of `target`.
+    pub fn move_queries(&mut self, source: TableId, target: TableId) {
+        for (key, selection) in self.selections.extract_if(|key, _| key.0 == source).collect_vec() {
+            self.insert_selection((target, key.1), selection);
+        }
+        for (row, selection) in self.earlier_rows.extract_if(|row, _| row.0 == source).collect_vec()
+        {
+            self.add_earlier_row((target, row.1), selection);
+        }
+        self.keyed_scans
+            .iter_mut()
+            .filter(|scan| scan.0 == source)
+            .for_each(|scan| scan.0 = target);
+        self.evicted_reads.move_table(source, target);
     }
 
-    /// Returns the table in which the session has selected the row of `schema` with `key_hash`, if
-    /// `schema` is a copy of that.
-    pub fn find_copied_table(
-        &self,
-        schema: &TableSchema,
-        key_hash: u64,
-    ) -> Option<&Arc<TableSchema>> {
-        let source = self.replaced_tables.get(&schema.id)?;
-        let list_key_names = |schema: &TableSchema| {
-            schema.primary_key.iter().map(|&index| schema.columns[index].name.clone()).collect_vec()
-        };
-        (self.copied_tables.contains_key(&source.id)
-            && self.find_latest_selection((schema.id, key_hash)).is_none()
-            && list_key_names(source) == list_key_names(schema))
-        .then_some(source)
+    /// Merges the queries of `source` into one that may have returned any row of `target`.
+    pub fn merge_queries(&mut self, source: TableId, target: TableId) {
+        for selection in self.list_row_selections(source).cloned().collect_vec() {
+            self.evicted_reads.add_read(target, None, &selection);
+        }
+        self.remove_queries(source, Duration::MAX);
     }
 
-    /// Records the rows that `mutations` insert, and that a query by key has returned since. `cut` is
-    /// visible to the session at their commit.
-    pub fn record_reselected_rows(&mut self, mutations: &[Mutation], cut: VersionVector) {
-        let trailing_rows = std::mem::take(&mut self.trailing_rows);
-        let inserts = list_operations(mutations).filter(|(_, operation)| {
-            matches!(
-                operation,
-                Operation::Insert { .. }
-                    | Operation::InsertMoved { .. }
-                    | Operation::InsertNew { .. }
-            )
-        });
-        let rows = inserts.map(|(schema, operation)| identify_row(schema, operation));
-        let rows = rows.filter(|row| trailing_rows.contains(row)).collect_vec();
+    /// Makes the queries of `reselection` follow `commit`, which has written their values.
+    pub fn add_reselection(&mut self, commit: CommitId) {
+        let Some((values, mut cut)) = self.reselection.take() else { return };
+        cut.advance_origin(commit.origin, commit.sequence);
         let selection =
             Selection { time: self.take_time(), cut: Arc::new(cut), is_aggregated: false };
-        self.reselection = Some((rows, selection));
+        values.into_iter().for_each(|value| self.writes.record_reselection(value, &selection));
     }
 
-    /// Makes the queries of those rows follow `last_commit`, which had no id when they were recorded.
-    pub fn add_reselected_rows(&mut self, last_commit: Option<CommitId>) {
-        let Some(((rows, mut selection), commit)) = self.reselection.take().zip(last_commit) else {
-            return;
+    /// Returns the keys of scanned tables whose first operation in `mutations` inserts a row.
+    pub fn list_absent_rows(&self, mutations: &[Mutation]) -> HashSet<RowId> {
+        let is_scanned = |mutation: &&Mutation| {
+            self.keyed_scans.iter().any(|scan| scan.0 == mutation.schema.id)
+                || self.deferred_scans.iter().any(|scan| scan.0 == mutation.schema.id)
         };
-        Arc::make_mut(&mut selection.cut).advance_origin(commit.origin, commit.sequence);
-        for row in rows {
-            self.evict_oldest_selection();
-            self.selections.insert((row.0, Some(row.1)), selection.clone());
-        }
-    }
-
-    /// Makes the latest keyed scan of each table count for the keys that `mutations` insert. It may have shown
-    /// that their earlier rows are deleted.
-    pub fn record_absent_keys(&self, mutations: &[Mutation]) {
-        for mutation in mutations {
-            let scans = self.keyed_scans.iter().map(|(table, keys, _)| (table, keys));
-            let mut scans =
-                scans.chain(self.deferred_scans.iter().map(|(table, keys)| (table, keys)));
-            let Some((_, keys)) = scans.rfind(|(table, _)| **table == mutation.schema.id) else {
-                continue;
-            };
-            for (schema, operation) in list_operations(std::slice::from_ref(mutation)) {
-                if inserts_row(operation) {
-                    keys.add_absent_key(identify_row(schema, operation).1);
-                }
-            }
-        }
+        (mutations.iter().filter(is_scanned).map(std::slice::from_ref).flat_map(list_operations))
+            .take(MAX_WRITTEN_KEY_COUNT)
+            .map(|(schema, operation)| (identify_row(schema, operation), inserts_row(operation)))
+            .unique_by(|(row, _)| *row)
+            .filter_map(|(row, is_insert)| is_insert.then_some(row))
+            .collect()
     }
 
     pub fn add_deferred_queries(&mut self) {
-        (self.deferred_keys, self.earlier_written_rows, self.examined_mutation_counts) =
+        (self.deferred_rows, self.earlier_written_rows, self.examined_mutation_counts) =
             Default::default();
         self.deferred_scans.clear();
         for (table, access, cut) in std::mem::take(&mut self.deferred_queries) {
@@ -348,7 +328,7 @@ impl Selections {
         }
     }
 
-    fn add_selection(&mut self, table: TableId, access: Access, cut: &VersionVector) {
+    pub fn add_selection(&mut self, table: TableId, access: Access, cut: &VersionVector) {
         if self.writes.start_time.is_some() {
             self.end_run();
         }
@@ -358,13 +338,9 @@ impl Selections {
             _ => Arc::new(cut.clone()),
         };
         let mut selection = Selection { time: self.take_time(), cut, is_aggregated: false };
-        match &access {
-            Access::Scan => self.remove_table(table),
-            Access::KeyedScan(keys) => {
-                self.keyed_scans.push_back((table, keys.clone(), selection.clone()));
-                self.evict_keyed_scan();
-            }
-            Access::Lookup(_) | Access::Aggregation => {}
+        if let Access::KeyedScan(keys) = &access {
+            self.keyed_scans.push_back((table, keys.clone(), selection.clone()));
+            self.evict_keyed_scan();
         }
         selection.is_aggregated = matches!(access, Access::KeyedScan(_) | Access::Aggregation);
         if selection.is_aggregated
@@ -396,7 +372,7 @@ impl Selections {
                 overflowing_tables.extend(table);
             }
         }
-        overflowing_tables.into_iter().for_each(|table| self.remove_table(table));
+        overflowing_tables.into_iter().for_each(|table| self.remove_queries(table, Duration::MAX));
         rows.into_iter().for_each(|row| _ = self.remove_unselected_write(row));
     }
 
@@ -429,11 +405,13 @@ impl Selections {
         })
     }
 
-    fn remove_table(&mut self, table: TableId) {
-        self.selections.retain(|&(selected, _), _| selected != table);
-        self.earlier_rows.retain(|&(selected, _), _| selected != table);
-        self.keyed_scans.retain(|&(selected, ..)| selected != table);
-        self.evicted_reads.remove_table(table);
+    /// Forgets the queries of `table` up to `end_time`.
+    fn remove_queries(&mut self, table: TableId, end_time: Duration) {
+        let is_removed = |id, selection: &Selection| id == table && selection.time <= end_time;
+        self.selections.retain(|key, selection| !is_removed(key.0, selection));
+        self.earlier_rows.retain(|row, selection| !is_removed(row.0, selection));
+        self.keyed_scans.retain(|(id, _, selection)| !is_removed(*id, selection));
+        self.evicted_reads.remove_table(table, |selection| is_removed(table, selection));
     }
 
     /// Returns whether `selection` belongs to the latest run of queries.
@@ -522,23 +500,6 @@ impl Selections {
         !is_empty
     }
 
-    /// Iterates over the indices of the columns that `operation` overwrites, each with the time of the
-    /// session's last write if it has set that column since the query of [`Self::find_latest_selection`].
-    fn list_overwritten_columns(
-        &self,
-        schema: &TableSchema,
-        operation: &Operation,
-    ) -> impl Iterator<Item = (usize, Option<Duration>)> {
-        let row = identify_row(schema, operation);
-        let is_reselected = self.is_reselected(row);
-        let columns = schema.columns.iter().enumerate();
-        columns.filter(|(_, column)| overwrites_column(operation, column.id)).map(
-            move |(index, column)| {
-                (index, self.writes.find_write_time(row, column.id).filter(|_| !is_reselected))
-            },
-        )
-    }
-
     /// Returns the query from which the client may last have learned the values of `row` that it has not set since.
     fn find_latest_selection(&self, row: RowId) -> Option<&Selection> {
         self.list_candidate_selections(row).next()
@@ -552,7 +513,9 @@ impl Selections {
         let last_write = self.writes.last_writes.get(&row);
         let list_scans = |is_exact: bool| {
             let scans = self.keyed_scans.iter().filter(move |(scanned, keys, _)| {
-                *scanned == table && keys.is_exact() == is_exact && keys.may_contain_key(key_hash)
+                *scanned == table
+                    && keys.may_contain_key(key_hash)
+                    && keys.has_returned_key(key_hash) == is_exact
             });
             scans.map(|(.., selection)| selection)
         };
@@ -610,21 +573,33 @@ impl Selections {
         schema: &TableSchema,
         operation: &Operation,
     ) -> impl Iterator<Item = (&Selection, Vec<usize>)> {
-        let sources = self.find_row_source(schema, operation).map(|row_source| {
-            let columns = self.list_overwritten_columns(schema, operation).collect_vec();
-            let first_time = columns.iter().filter_map(|(_, time)| *time).min();
-            let later_source = first_time.and_then(|first_time| {
-                let mut candidates =
-                    self.list_candidate_selections(identify_row(schema, operation));
-                let source = candidates.find(|selection| selection.time > first_time)?;
-                let earlier =
-                    columns.iter().filter(|(_, time)| time.is_some_and(|time| time < source.time));
-                Some((source, earlier.map(|(index, _)| *index).collect_vec()))
-            });
-            let unwritten = columns.iter().filter(|(_, time)| time.is_none());
-            [Some((row_source, unwritten.map(|(index, _)| *index).collect_vec())), later_source]
-        });
-        sources.into_iter().flatten().flatten().filter(|(_, columns)| !columns.is_empty())
+        let mut sources: Vec<(&Selection, Vec<usize>)> = Vec::new();
+        let Some(row_source) = self.find_row_source(schema, operation) else {
+            return sources.into_iter();
+        };
+        let row = identify_row(schema, operation);
+        let (is_reselected, mut later_queries) = (self.is_reselected(row), HashMap::new());
+        // The latest scan may have shown that the earlier row of an inserted key is deleted.
+        let absence_scan = (self.absent_rows.contains(&row))
+            .then(|| self.keyed_scans.iter().rfind(|scan| scan.0 == row.0).map(|scan| &scan.2))
+            .flatten();
+        let columns = schema.columns.iter().map(|column| column.id).enumerate();
+        for (index, column) in columns.filter(|&(_, column)| overwrites_column(operation, column)) {
+            let source = match self.writes.find_write(row, column).filter(|_| !is_reselected) {
+                None => Some(row_source),
+                Some((_, Some(reselection))) => Some(reselection),
+                Some((time, None)) => *later_queries.entry(time).or_insert_with(|| {
+                    self.list_candidate_selections(row).find(|selection| selection.time > time)
+                }),
+            };
+            let Some(source) = source else { continue };
+            let source = absence_scan.filter(|scan| scan.time > source.time).unwrap_or(source);
+            match sources.iter_mut().find(|(other, _)| std::ptr::eq(*other, source)) {
+                Some((_, indices)) => indices.push(index),
+                None => sources.push((source, vec![index])),
+            }
+        }
+        sources.into_iter()
     }
 
     /// Returns the latest query of the row of `operation`, unless the transaction has read that row itself.
@@ -632,13 +607,12 @@ impl Selections {
         let (table, key_hash) = identify_row(schema, operation);
         let find_latest = |table| self.find_latest_selection((table, key_hash));
         let latest =
-            find_latest(table).or_else(|| find_latest(self.replaced_tables.get(&table)?.id))?;
-        let has_deferred_query = [Some(key_hash), None]
-            .iter()
-            .any(|&key| self.deferred_keys.contains(&(table, key)))
+            find_latest(table).or_else(|| find_latest(*self.replaced_tables.get(&table)?))?;
+        let is_any_scan_later =
+            latest.is_aggregated || self.absent_rows.contains(&(table, key_hash));
+        let has_deferred_query = self.deferred_rows.contains(&(table, key_hash))
             || self.deferred_scans.iter().any(|(scanned, keys)| {
-                *scanned == table
-                    && (latest.is_aggregated || keys.is_exact() && keys.may_contain_key(key_hash))
+                *scanned == table && (is_any_scan_later || keys.has_returned_key(key_hash))
             });
         ((!has_deferred_query || self.earlier_written_rows.contains(&(table, key_hash)))
             && self.recomputed_tables.get(&table) != Some(&true))
@@ -669,7 +643,8 @@ impl Selections {
                 let column = schema.columns[index].id;
                 let own_commits = [&self.writes.last_increments, &self.writes.last_computations]
                     .into_iter()
-                    .filter_map(move |commits| commits.get(&(row, column)).copied());
+                    .filter_map(move |commits| commits.get(&(row, column)).copied())
+                    .chain(self.writes.unread_upserts.get(&row).copied());
                 let entries = own_commits.map(Some).pad_using(1, |_| None);
                 entries.map(move |own_increment| ReadValue { row, column, own_increment })
             })
@@ -692,7 +667,6 @@ impl Selections {
     /// The conflict of a deletion would also keep a row that was inserted since from being erased.
     pub fn has_seen_later_writes(&self, mutations: &[Mutation]) -> bool {
         self.has_writing_scan
-            || !self.copied_tables.is_empty()
             || !self.deferred_queries.is_empty()
             || mutations.iter().any(|mutation| matches!(mutation.body, MutationBody::Blocks(_)))
             || list_operations(mutations).any(|(schema, operation)| {

@@ -9,11 +9,11 @@ use std::collections::HashMap;
 use itertools::Itertools;
 use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::{
-    Assignment, ColumnId, CommitId, Mutation, NodeId, Operation, OriginId, TableId, VersionVector,
+    Assignment, CommitId, Mutation, NodeId, Operation, OriginId, TableId, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
-use super::operations::{RowId, get_assignments, identify_row, list_operations, overwrites_column};
+use super::operations::{Cell, get_assignments, identify_row, list_operations, overwrites_column};
 
 /// An unread write of a further row conflicts with the session's own earlier write.
 const MAX_ROW_COUNT: usize = 2048;
@@ -21,9 +21,6 @@ const MAX_ROW_COUNT: usize = 2048;
 const MIN_PRUNED_ROW_COUNT: usize = 64;
 /// The replay keeps this many writers of a value from each origin.
 const WRITERS_PER_COLUMN: usize = 2;
-
-/// A row, and a column or with `None` all.
-type Cell = (RowId, Option<ColumnId>);
 
 #[derive(Default)]
 pub(super) struct UnreadRows {
