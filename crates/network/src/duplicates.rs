@@ -51,7 +51,8 @@ impl Duplicates {
             Packet::Removed { .. }
             | Packet::Superseded { .. }
             | Packet::VersionRequest
-            | Packet::CommonVersion => return false,
+            | Packet::CommonVersion
+            | Packet::LayoutVersion => return false,
         };
         let is_other_boot = |other: u64| other.abs_diff(tick) > MAX_TICK_DISTANCE;
         if processes.reply_source == Some(source) {

@@ -91,7 +91,7 @@ fn handle_datagram(
         return Vec::new();
     };
     let version = bytes[0];
-    if state.is_version_retired(version) {
+    if state.is_version_retired(sender, version) {
         return Vec::new();
     }
     let is_upgraded = state.default_peer_version.load(Relaxed) == state.protocol_version;
@@ -135,6 +135,10 @@ fn handle_datagram(
             replies.push((sender, Packet::Removed { tick }))
         }
         Packet::VersionRequest if is_upgraded => replies.push((sender, Packet::CommonVersion)),
+        Packet::VersionRequest if state.has_layout_version(version) => {
+            replies.push((sender, Packet::LayoutVersion))
+        }
+        Packet::LayoutVersion => state.open_peer(sender).has_layout_version.store(true, Relaxed),
         Packet::CommonVersion => state.default_peer_version.store(version, Relaxed),
         // A node on a new disk cannot hear from a member that is down.
         Packet::Reply { .. } if !is_upgraded && version == state.protocol_version => {
@@ -161,13 +165,18 @@ fn report_incompatible_version(
     next_warning_time: &mut Instant,
 ) {
     let is_incompatible = |version| {
-        !are_compatible(state.protocol_version, version) || state.is_version_retired(version)
+        !are_compatible(state.protocol_version, version)
+            || version < state.default_peer_version.load(Relaxed)
     };
     let Some((sender, version)) =
         find_incompatible_version(&state.gossip_key, is_incompatible, bytes)
     else {
         return;
     };
+    if are_compatible(state.protocol_version, version) && !state.is_version_retired(sender, version)
+    {
+        return;
+    }
     *state.open_peer(sender).protocol_version.lock() = Some(version);
     if *next_warning_time <= Instant::now() {
         *next_warning_time = Instant::now() + VERSION_WARNING_INTERVAL;

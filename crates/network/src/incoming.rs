@@ -99,7 +99,7 @@ async fn authenticate_peer(
     let class_code = stream.read_u8().await?;
     let layout_digest = stream.read_u64_le().await?;
     let session = stream.get_ref().1;
-    state.check_session_version(session)?;
+    state.check_session_version(node, session)?;
     let Some([certificate, ..]) = session.peer_certificates() else {
         return Err(build_protocol_error("missing certificate".to_owned()));
     };

@@ -166,17 +166,26 @@ impl Network {
 
     /// Returns the protocol version of `node`, or `None` if no packet of it has arrived.
     pub fn get_protocol_version(&self, node: NodeId) -> Option<u8> {
-        if node == self.state.node {
-            return Some(self.state.protocol_version);
-        }
-        *self.state.get_peer(node).ok()?.protocol_version.lock()
+        self.state.get_protocol_version(node)
     }
 
     /// Returns whether every member understands the messages and commits of protocol `version`.
     pub fn is_version_common(&self, version: u8) -> bool {
-        let has_version = |node| self.get_protocol_version(node) >= Some(version);
         self.state.default_peer_version.load(Relaxed) >= version
-            || self.get_layout().nodes.iter().all(|node| has_version(node.id))
+            || self.state.has_layout_version(version)
+    }
+
+    /// Returns whether all members have this node's protocol version. The layout of one node can lack
+    /// a member, so most nodes must have found that.
+    pub fn is_upgrade_complete(&self) -> bool {
+        let (version, layout) = (self.state.protocol_version, self.get_layout());
+        let agrees = |node| {
+            node == self.state.node
+                || self.state.get_peer(node).is_ok_and(|peer| peer.has_layout_version.load(Relaxed))
+        };
+        let agreeing_count = layout.nodes.iter().filter(|node| agrees(node.id)).count();
+        self.state.default_peer_version.load(Relaxed) == version
+            || (self.state.has_layout_version(version) && 2 * agreeing_count > layout.nodes.len())
     }
 
     /// Records that all members have had `version`. Peers learn that, and refuse any earlier version too.

@@ -185,7 +185,7 @@ async fn connect_to_peer(
     state.wait_until_unblocked(peer.id).await;
     let stream = socket::connect_from(state.source_address, peer.get_address()?).await?;
     let mut stream = state.tls_connector.connect(build_server_name(peer.id), stream).await?;
-    state.check_session_version(stream.get_ref().1)?;
+    state.check_session_version(peer.id, stream.get_ref().1)?;
     let preface =
         [&state.node.0.to_le_bytes()[..], &[class as u8], &state.layout_digest.to_le_bytes()];
     stream.write_all(&preface.concat()).await?;

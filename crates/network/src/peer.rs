@@ -23,6 +23,8 @@ pub struct Peer {
     pub address: Mutex<Option<SocketAddr>>,
     /// The version in its latest membership packet.
     pub protocol_version: Mutex<Option<u8>>,
+    /// Whether it has reported that all nodes of its layout have this node's protocol version.
+    pub has_layout_version: AtomicBool,
     /// Whether an attempt to connect has failed since the last check of `address`.
     pub has_failed_connection: AtomicBool,
     is_down: AtomicBool,
@@ -43,6 +45,7 @@ impl Peer {
             id,
             address: Mutex::default(),
             protocol_version: Mutex::default(),
+            has_layout_version: false.into(),
             has_failed_connection: AtomicBool::new(false),
             is_down: AtomicBool::new(false),
             outgoing_connections: Mutex::default(),

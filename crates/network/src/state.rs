@@ -132,15 +132,35 @@ impl NetworkState {
         self.peers.read().get(&node).cloned().ok_or(NetworkError::UnknownNode(node))
     }
 
-    /// Returns whether a node with `version` could receive commits that it would replay wrongly.
-    pub fn is_version_retired(&self, version: u8) -> bool {
-        version < self.default_peer_version.load(Relaxed)
+    /// Returns the protocol version of `node`, or `None` if no packet of it has arrived.
+    pub fn get_protocol_version(&self, node: NodeId) -> Option<u8> {
+        if node == self.node {
+            return Some(self.protocol_version);
+        }
+        *self.get_peer(node).ok()?.protocol_version.lock()
     }
 
-    /// Fails unless `session` has negotiated a protocol version that is not retired.
-    pub fn check_session_version(&self, session: &rustls::CommonState) -> io::Result<()> {
+    /// Returns whether each node of the layout has reported at least `version`.
+    pub fn has_layout_version(&self, version: u8) -> bool {
+        let layout = self.layout.read().clone();
+        layout.nodes.iter().all(|node| self.get_protocol_version(node.id) >= Some(version))
+    }
+
+    /// Returns whether `node` with `version` could receive commits that it would replay wrongly.
+    /// A removed node only hands over its own.
+    pub fn is_version_retired(&self, node: NodeId, version: u8) -> bool {
+        version < self.default_peer_version.load(Relaxed)
+            && !self.removed_nodes.read().contains(&node)
+    }
+
+    /// Fails unless `session` with `node` has negotiated a protocol version that is not retired.
+    pub fn check_session_version(
+        &self,
+        node: NodeId,
+        session: &rustls::CommonState,
+    ) -> io::Result<()> {
         match session.alpn_protocol().and_then(parse_protocol_name) {
-            Some(version) if !self.is_version_retired(version) => Ok(()),
+            Some(version) if !self.is_version_retired(node, version) => Ok(()),
             version => Err(build_protocol_error(format!("refused protocol version {version:?}"))),
         }
     }

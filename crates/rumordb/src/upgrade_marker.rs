@@ -28,9 +28,9 @@ pub fn apply_marker(config: &NodeConfig, network: &Network) -> io::Result<bool> 
     Ok(has_marker)
 }
 
-/// Writes the file once all members have reported this version, or a peer has reported that. `network` must have the current layout.
+/// Writes the file once all members have this version.
 pub async fn record_upgrade(file_system: Arc<dyn FileSystem>, network: Arc<Network>) {
-    while !network.is_version_common(PROTOCOL_VERSION) {
+    while !network.is_upgrade_complete() {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
     network.set_default_peer_version(PROTOCOL_VERSION);

@@ -8,6 +8,9 @@
 
 **Fix.** Once all members have had a version, the nodes refuse the packets and connections of earlier ones, and log a warning.
 
-**Cost.** A node that was removed as dead before an upgrade hands over its writes only after it has been upgraded too.
+**Failed attempt.** An independent test of the first fix (by a model) found two new bugs. A node whose layout lacked an added member declared the upgrade complete, and all nodes then refused that member. I had seen that race, and
+wrongly judged it too rare. Most nodes must now agree. And a removed node with the previous release never learned of its removal, so it kept taking writes. Removed nodes are no longer refused.
 
-**Tests.** `cluster/test_rules_during_an_outage.py`.
+**Cost.** None.
+
+**Tests.** `cluster/test_rules_during_an_outage.py`, `cluster/test_upgrade_completion.py`.

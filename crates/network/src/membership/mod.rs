@@ -232,7 +232,8 @@ impl Membership {
             Packet::Removed { .. }
             | Packet::Superseded { .. }
             | Packet::VersionRequest
-            | Packet::CommonVersion => return Vec::new(),
+            | Packet::CommonVersion
+            | Packet::LayoutVersion => return Vec::new(),
         };
         if is_down && self.recovery_pull_count < MAX_RECOVERY_PULL_COUNT {
             self.recovery_pull_count += 1;

@@ -37,10 +37,12 @@ pub enum Packet {
     Superseded {
         tick: u64,
     },
-    /// Requests [`Self::CommonVersion`] from a node that knows it. Only equal versions exchange these two.
+    /// Requests [`Self::CommonVersion`] from a node that knows it. Only equal versions exchange these three.
     VersionRequest,
     /// All members have had the sender's protocol version.
     CommonVersion,
+    /// All nodes in the sender's layout, which may be outdated, have the sender's protocol version.
+    LayoutVersion,
 }
 
 /// The heartbeats of consecutive node ids, usually in one byte each.
