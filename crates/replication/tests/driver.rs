@@ -47,6 +47,29 @@ async fn count_rows(cluster: &TestCluster, node: usize, token: &Cut, key_count: 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn publication_delay_ends_by_itself_or_when_a_client_waits() {
+    let cluster = TestCluster::start(3, 3).await;
+    let node = cluster.get_node(0);
+    node.set_publication_delay(Duration::from_millis(50)).await;
+    commit_keys(node, 0..5, 10).await.unwrap();
+    let wait_for_rows = async {
+        while count_rows(&cluster, 1, &Cut::default(), 10).await < 5 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_rows).await.unwrap();
+
+    node.set_publication_delay(100 * TIMEOUT).await;
+    let token = commit_keys(node, 5..10, 10).await.unwrap();
+    assert_eq!(count_rows(&cluster, 1, &token, 10).await, 10);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(count_rows(&cluster, 0, &Cut::default(), 10).await, 5);
+    node.wait_until_visible(&token, TIMEOUT).await.unwrap();
+    assert_eq!(count_rows(&cluster, 1, &Cut::default(), 10).await, 10);
+    cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn concurrent_commits_are_readable_at_every_node() {
     let cluster = TestCluster::start(6, 3).await;
     let commit_basket = |index: i64| {
