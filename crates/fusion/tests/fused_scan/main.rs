@@ -1,5 +1,6 @@
 //! Runs fused scans on in-process clusters, and compares them with DataFusion's plain plan.
 
+mod cold_start;
 mod differential;
 mod dimension_cache;
 mod failures;

@@ -260,13 +260,13 @@ async fn prices_of_rare_items_soon_read_no_sales_and_stay_exact_beside_other_cha
     let (mut random, mut cuts) = (StdRng::seed_from_u64(1), Vec::new());
     let generate_ranks =
         |random: &mut StdRng| (0..40).map(|_| generate_rare_rank(random)).unique().collect_vec();
-    // The 40 items have about 3,000 sales. A merge of segments or a hedged task can delay the end.
+    // About 1,000 sales have a changed price and no slope at first. A merge of segments or a hedged task can delay the end.
     for step in 0.. {
         assert!(step < 100, "no query has read few rows");
         let prices = build_prices(&fixture, &generate_ranks(&mut random), &mut random);
         let token = fixture.cluster.commit_visibly(vec![prices]).await;
         fixture.runner.read_plan.cut.join(&token);
-        if compare_with_scan(&fixture, MAIN_QUERY).await < SALE_COUNT as u64 / 30 {
+        if compare_with_scan(&fixture, MAIN_QUERY).await < SALE_COUNT as u64 / 300 {
             break;
         }
     }
