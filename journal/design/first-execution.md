@@ -78,3 +78,54 @@ The keys were `group * 262144 + index * 300` for 100,000 groups of 873, ordered 
 - **From disk** a scan of 980 MiB takes about 0.95 s. A sequential read takes 0.55 s, but the same bytes through `POSIX_FADV_WILLNEED` take 0.73 s.
 - **A slow machine gets no help.** A replica takes over rows only if it has their blocks, which none has in the first execution.
 - **Footers, open files and the manifest** still grow with the segments, and a restart still reads each footer.
+
+## One pass that answers and builds
+
+### The profile
+
+On 30 machines, f2d3f30a took 30 ns a row in the first execution and 23 in the second, which built the partial aggregates. A quarter of the first was the kernel's clearing of new pages, and about a fifth
+was its page cache and disk driver. One node with 1.7e8 sales and 2.1e7 items showed the same, so I had again been wrong to expect the kernels to dominate. New memory cost about 2 ns a byte there.
+
+The node needed three large pieces of it: the values of all waves (240 MB), their copy in the blocks, and its own cache of column pages. The second execution took four to five times a scan, mostly in the counting sort of slopes.
+
+### Changes
+
+The gains are from single profiles of that node on a busy AMD EPYC, in CPU seconds. A scan with cached blocks takes 0.65 to 0.75.
+
+| change | gain |
+| --- | --- |
+| Each wave writes its values into the blocks, and a build adds nothing to the page cache | together about 1.0 of page faults, and 350 to 400 MiB of resident memory |
+| The union finds the end of each slice by a forward search. The cache misses of the binary search had waited for each other | 0.4 |
+| Up to 16 segments share the frequent keys of the first, and add their slopes to one matrix. Counts without a NULL share one accumulator | the build falls from about 3.0 to 2.0 |
+| The other keys are sorted, written and merged in vectors, and a key with up to 16 entries is not summed | the build of all keys falls from about 8.7 to 7 |
+| The first query builds if it has to fetch a key for every four rows, and has no varying comparison | the second execution needs no scan |
+| A large view whose dimension has had no update for an hour leaves all slopes to the background | the build for which a query waits is about one scan |
+| A large view gets the slopes of all keys from its first use, and its standbys build them at once | no search for the sales of an unpopular item, and one build on each standby instead of two |
+| Standbys build on the background thread, without the pause of seven times each step | on three nodes with 3.5e7 sales each, query threads used 2.4 instead of 6.2, and the background thread 7.8 instead of 0.7. All replicas were ready after 15 s in both |
+
+`benchmarks/measure_cold_start.py sequence` alternated the two builds, at load averages of 95 to 140. The node also indexes all its 2.1e7 items in the first execution, which a node of the fleet does not. Every answer equalled DuckDB's.
+
+| CPU s | first, f2d3f30a | first, new | second, f2d3f30a | second, new |
+| --- | --- | --- | --- | --- |
+| no update of items, files in memory | 5.07, 4.76, 4.47 | 2.76, 2.95, 3.05 | 2.73, 2.84, 3.24 | under 0.01 |
+| updated items, from disk | 5.13, 3.47, 3.84 | 4.55, 4.41, 4.16 | 2.90, 2.92, 2.92 | under 0.01 |
+
+So beside updates the first execution pays for its slopes with all of its gains, and its median is 15% higher. A scan with cached blocks is unchanged.
+
+**Costs.** Each repeated large view that is linear in a dimension's column now takes about 40 ns of background CPU time and 3 bytes of disk for each row on each replica, also if that column never changes.
+
+### Options that were not taken
+
+| option | reason |
+| --- | --- |
+| Build behind each first answer | It doubles the CPU time of ad-hoc queries, and a second query that follows at once still waits. Not built. |
+| Answer the second query by a scan, and build behind it | The third query then waits for the build, so a backlog grows by one scan. Not built. |
+| Always build the slopes of all keys | I had estimated 18 ns a row, and measured 40. No part has over a sixth of that. |
+| Build them at once if several queries wait (31572153) | I expected the searches of a backlog to cost more than that build. With three queries a second and six changes of unpopular prices a second on a cold, slowed node, the median was 15.2 and 16.6 s, against 6.1 and 4.5 s without this rule, and 28.9 and 25.2 s for f2d3f30a. Later tasks reuse a search. These answers were not checked. |
+
+### What still stands in the way
+
+- **The lookups** take about 1.6 s for 6e7 dictionary entries, of which the ranking has a quarter. Their 65 MB in each direction are near the minimum of this plan: 10 bits for each key and 17 for its price.
+- **The frequent slopes** take 1.2 s, in about fifteen passes of which the largest has 0.17. So a second execution that has to build them takes 2.7 times a scan. That is the case for a small view, or beside updates.
+- **A cold read** costs 0.4 s more here, and about twice that where the kernel must also reclaim pages. Direct reads would avoid both, but need threads that read ahead into the node's own buffers.
+- **An owner indexes each partition on one thread,** with about 57 bytes of temporary memory for each item. That is 3 s for this node, and negligible on 300 machines.

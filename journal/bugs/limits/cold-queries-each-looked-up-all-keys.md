@@ -17,4 +17,4 @@ one task of the node uses the ordinary lookup, and the others try the blocks aga
 **Cost.** If the owners are up but refuse the cut, the waiting queries learn that in turn, and so can report it after more than 10 s. A scan that returns single rows does not wait,
 because its consumer could make it hold the lock indefinitely. A large build takes one more round trip.
 
-**Tests.** `crates/fusion/tests/fused_scan/cold_start.rs`. `benchmarks/measure_cold_start.py backlog` shows the backlog on one node.
+**Tests.** `crates/fusion/tests/fused_scan/cold_start.rs`. `benchmarks/measure_cold_start.py backlog` measures a backlog on one node, but does not reproduce the failures. The tests were not run on the earlier code.

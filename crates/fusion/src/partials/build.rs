@@ -93,7 +93,7 @@ struct Builder {
     slope_file: Option<Arc<CacheFile>>,
     /// That of the parts of the build.
     row_count: usize,
-    /// It is chosen after the first lookups, during which further queries and updates can arrive.
+    /// It is chosen after the first lookups, during which updates can arrive.
     slope_coverage: OnceLock<SlopeCoverage>,
     /// Whether it is that of the first query of the view, which may never repeat.
     is_first: bool,

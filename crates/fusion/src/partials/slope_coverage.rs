@@ -50,10 +50,7 @@ impl SlopeCoverage {
         let is_changing = lookup.is_some_and(|lookup| {
             storage.may_have_recent_updates(lookup.dimension.table.id, QUIET_PERIOD)
         });
-        // Each query of a backlog would search for the keys that have changed while it waited.
-        let has_backlog = is_changing && view.has_waiting_build();
-        let covers_all_keys =
-            has_space && view.needs_all_slopes() || is_large && (!is_awaited || has_backlog);
+        let covers_all_keys = has_space && view.needs_all_slopes() || is_large && !is_awaited;
         Self {
             has_slopes: covers_all_keys || is_changing || !is_large,
             covers_all_keys,
