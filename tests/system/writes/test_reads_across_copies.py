@@ -186,3 +186,24 @@ def test_migration_of_a_recreated_table_is_not_refused(start_cluster):
     editor, _ = start_with_selected_row(start_cluster)
     run_all_until_visible(editor, SET_NOT_NULL, "DROP TABLE stock", CREATE_STOCK)
     assert not is_refused(editor, f"BEGIN; {SET_NOT_NULL}; UPDATE stock SET quantity = 1; COMMIT")
+
+
+@pytest.mark.parametrize("creation", [CREATE_STOCK, CREATE_KEYLESS_STOCK], ids=["key", "no_key"])
+@pytest.mark.parametrize(
+    ("write", "query", "lost_count"),
+    [
+        ("UPDATE stock SET quantity = 50", "SELECT 1", 1),
+        ("UPDATE stock SET quantity = 50", "SELECT * FROM stock WHERE id = 1", 0),
+        ("UPDATE stock SET quantity = 50", "TABLE stock", 0),
+        ("SELECT 1", "SELECT 1", 0),
+    ],
+    ids=["lost_update", "later_lookup", "later_scan", "no_write"],
+)
+def test_returned_value_counts_after_a_copy(start_cluster, creation, write, query, lost_count):
+    editor, other = start_with_selected_row(start_cluster, creation)
+    editor.execute("DISCARD ALL")
+    run_until_visible(editor, "UPDATE stock SET quantity = quantity + 1 RETURNING quantity")
+    run_all_until_visible(other, write, SET_NOT_NULL)
+    editor.execute(query)
+    editor.execute("UPDATE stock SET quantity = 9 WHERE id = 1")
+    assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 50})] * lost_count

@@ -100,6 +100,9 @@ impl Session {
             recomputed_columns,
             constant_columns: constants.map(|plan| plan.column).collect(),
         };
+        if let Some((table, _)) = super::find_write_target(plan) {
+            self.read_set.record_returning_table(&self.transaction, table);
+        }
         self.read_set.record_write(&mut self.transaction, index, &write);
     }
 

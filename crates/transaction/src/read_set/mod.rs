@@ -137,7 +137,7 @@ impl ReadSet {
         get_catalog: impl FnOnce() -> Arc<Catalog>,
     ) {
         self.selections.writes.record_commit_id(self.last_commit);
-        self.selections.follow_table(table, get_catalog);
+        self.selections.follow_table(table, &mut self.returned_rows, get_catalog);
     }
 
     /// Returns a source of the copy `table` whose rows cannot be matched by their keys, with commits that its

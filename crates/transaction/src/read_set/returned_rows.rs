@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use rumordb_catalog::CatalogTable;
 use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::{hash_key, hash_value};
 use rumordb_types::{
@@ -155,6 +156,35 @@ impl ReturnedRows {
         self.scans.iter().map(|(table, keys, _)| (*table, keys))
     }
 
+    /// Removes the current values of `table`, and returns them by key hash.
+    fn take_table(&mut self, table: TableId) -> Vec<(u64, Vec<ReturnedValue>)> {
+        let rows = self.rows.keys().filter(|row| row.0 == table).copied().collect_vec();
+        rows.iter().for_each(|&row| _ = self.remove_outdated_values(row));
+        let rows = self.rows.extract_if(|row, _| row.0 == table);
+        rows.map(|(row, values)| (row.1, values)).collect()
+    }
+
+    /// Makes the values of `source` count for its copy `target`, except for the key hashes that are `is_reselected`.
+    pub fn move_rows(
+        &mut self,
+        (source, target): (TableId, TableId),
+        map_column: impl Fn(ColumnId) -> ColumnId,
+        is_reselected: impl Fn(u64) -> bool,
+    ) {
+        for (key_hash, mut values) in self.take_table(source) {
+            if !is_reselected(key_hash) {
+                values.iter_mut().for_each(|value| value.column = map_column(value.column));
+                self.rows.entry((target, key_hash)).or_insert(values);
+            }
+        }
+    }
+
+    /// Removes the values of `table`, and returns the cut that the first of their commits has read.
+    pub fn take_oldest_cut(&mut self, table: TableId) -> Option<VersionVector> {
+        let values = self.take_table(table).into_iter().flat_map(|(_, values)| values);
+        Some(self.get_commit(values.map(|value| value.commit_number).min()?).read_cut.clone())
+    }
+
     /// Applies the session's own `mutations`, whose commit follows.
     pub fn apply_mutations(&mut self, mutations: &[Mutation]) {
         mutations.iter().for_each(|mutation| apply_mutation(&mut self.rows, mutation));
@@ -277,6 +307,13 @@ impl ReadSet {
         };
         let rows = rows.iter().take(if columns.is_empty() { 0 } else { MAX_ROW_COUNT });
         transaction.returned_row_uses.statement_rows = rows.map(convert_row).collect();
+    }
+
+    /// Records that the current statement has written `table`, so that its `RETURNING` values can follow a copy of it.
+    pub fn record_returning_table(&mut self, transaction: &Transaction, table: &CatalogTable) {
+        if !transaction.returned_row_uses.statement_rows.is_empty() {
+            self.selections.record_table(table);
+        }
     }
 
     /// Records the current statement, if it has added the mutation with `index` to `transaction`.

@@ -1,7 +1,7 @@
 //! Follows the tables of a session's queries when a copy, a `TRUNCATE` or a swap gives them another id.
 //!
-//! A copy keeps the privilege id of its table. Before the session first writes the copy, its queries and
-//! own writes move from the id of the source to that of the copy. The cut of a query then tells which of the
+//! A copy keeps the privilege id of its table. Before the session first writes the copy, its queries, returned
+//! values and own writes move from the id of the source to that of the copy. The cut of a query then tells which of the
 //! two it has read. After a `TRUNCATE` or a swap, they count only for the rows that have no later query.
 
 use std::collections::HashSet;
@@ -11,7 +11,8 @@ use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_types::{ColumnId, ColumnType, CommitId, TableId, TableSchema, VersionVector};
 
-use super::selections::Selections;
+use super::returned_rows::ReturnedRows;
+use super::selections::{Selection, Selections};
 
 /// Fewer entries are not worth a search for the tables without queries.
 const MIN_PRUNED_TABLE_COUNT: usize = 64;
@@ -67,6 +68,7 @@ impl Selections {
     pub fn follow_table(
         &mut self,
         table: &CatalogTable,
+        returned_rows: &mut ReturnedRows,
         get_catalog: impl FnOnce() -> Arc<Catalog>,
     ) {
         let id = table.schema.id;
@@ -87,7 +89,7 @@ impl Selections {
             let generations = self.list_generations(table.privilege_id).filter(|old| old.id != id);
             for schema in generations.cloned().collect_vec() {
                 if let Some(&(commit, _)) = catalog.find_generation_copy(schema.id) {
-                    self.move_to_copy(schema, commit, table);
+                    self.move_to_copy((schema, commit), table, returned_rows);
                 }
             }
         }
@@ -101,14 +103,27 @@ impl Selections {
     }
 
     /// Moves what the session knows of the table of `schema`, which `commit` has copied, to `table`.
-    fn move_to_copy(&mut self, schema: Arc<TableSchema>, commit: CommitId, table: &CatalogTable) {
+    fn move_to_copy(
+        &mut self,
+        (schema, commit): (Arc<TableSchema>, CommitId),
+        table: &CatalogTable,
+        returned_rows: &mut ReturnedRows,
+    ) {
         let (source_id, target_id) = (schema.id, table.schema.id);
         let has_equal_keys = has_equal_keys(&schema, table);
         if has_equal_keys {
+            let map_column = |column| map_column(&schema, column, table);
+            returned_rows.move_rows((source_id, target_id), map_column, |key_hash| {
+                self.selections.contains_key(&(target_id, Some(key_hash)))
+                    || self.earlier_rows.contains_key(&(target_id, key_hash))
+            });
             self.move_queries(source_id, target_id);
-            self.writes
-                .move_rows(source_id, target_id, |column| map_column(&schema, column, table));
+            self.writes.move_rows(source_id, target_id, map_column);
         } else {
+            if let Some(cut) = returned_rows.take_oldest_cut(source_id) {
+                let selection = Selection { time: self.now, cut: cut.into(), is_aggregated: false };
+                self.evicted_reads.add_read(target_id, None, &selection);
+            }
             self.merge_queries(source_id, target_id);
         }
         let mut sources = self.copy_sources.remove(&source_id).unwrap_or_default();
