@@ -10,6 +10,8 @@
 
 **Rejected.** To move the whole query behind the commit. Its cut would then hold earlier commits of the same origin, and hide their writes of the other columns.
 
+**What failed.** The first version forgot the later own increments of such a value, so that it looked changed. After a copy of the table that was a false conflict, in 1 of 52 random histories of one connection.
+
 **Cost.** The next write of such a value reads its row at two cuts.
 
 **Test.** `tests/system/writes/test_trailing_queries.py`.

@@ -70,3 +70,15 @@ def test_write_of_another_column_before_the_commit_is_listed(start_cluster):
     run_until_visible(editor, "COMMIT")
     editor.execute(UPDATE_SHELF)
     assert list_lost_values(editor, "shelf") == [7]
+
+
+@pytest.mark.parametrize("amount", [0, 100], ids=["one_writer", "two_writers"])
+def test_own_increment_after_such_a_query_and_a_copy_is_no_conflict(start_cluster, amount):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    run_transaction(editor, [UPDATE, LOOKUP])
+    run_until_visible(editor, "ALTER TABLE stock ALTER shelf SET NOT NULL")
+    run_until_visible(editor, "UPDATE stock SET quantity = quantity + 1 WHERE id = 1")
+    if amount:
+        run_until_visible(other, f"UPDATE stock SET quantity = quantity + {amount} WHERE id = 1")
+    editor.execute(LAST_UPDATE)
+    assert list_lost_values(editor, "quantity") == ([110] if amount else [])

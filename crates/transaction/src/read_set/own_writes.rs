@@ -71,6 +71,14 @@ pub(super) struct LastWrite {
     columns: Vec<ColumnId>,
 }
 
+impl LastWrite {
+    fn find_column_write(&self, column: ColumnId) -> Option<&ColumnWrite> {
+        self.column_writes
+            .iter()
+            .rfind(|write| write.column.is_none_or(|written| written == column))
+    }
+}
+
 struct ColumnWrite {
     /// `None` stands for all.
     column: Option<ColumnId>,
@@ -145,8 +153,7 @@ impl OwnWrites {
     ) -> Option<(Duration, Option<&Selection>)> {
         self.rows.get(&row).filter(|columns| contains_column(columns, column))?;
         let last_write = self.last_writes.get(&row)?;
-        let mut writes = last_write.column_writes.iter();
-        let write = writes.rfind(|write| write.column.is_none_or(|written| written == column));
+        let write = last_write.find_column_write(column);
         Some(
             write.map_or((last_write.time, None), |write| (write.time, write.reselection.as_ref())),
         )
@@ -282,13 +289,19 @@ impl OwnWrites {
         columns.dedup();
         last_write.time = now;
         last_write.has_overwrite |= !columns.is_empty();
-        // A column that the session has set is compared with a later query, which may have shown any of its increments.
-        for &column in last_write.columns.iter().filter(|&&column| contains_column(columns, column))
-        {
+        // A column that the session has set is compared with a later query, which may have shown any of its
+        // increments. Only a query of the same transaction has shown none.
+        let has_unknown_source = |column| {
+            contains_column(columns, column)
+                && last_write
+                    .find_column_write(column)
+                    .is_none_or(|write| write.reselection.is_none())
+        };
+        for &column in last_write.columns.iter().filter(|&&column| has_unknown_source(column)) {
             self.amounts.remove(&(row, column));
         }
         if let Some(computed) = self.computed_assignments.get_mut(&row) {
-            computed.retain(|assignment| !contains_column(columns, assignment.column));
+            computed.retain(|assignment| !has_unknown_source(assignment.column));
         }
     }
 
