@@ -46,7 +46,7 @@ pub const MAX_DIRECT_TASK_COUNT: usize = 32;
 /// A long batch gets half as long again.
 const MIN_GRACE_PERIOD: Duration = Duration::from_millis(80);
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(200);
-/// The minimum in a batch of more than two attempts, whose median is more reliable. It is about the round
+/// The minimum for more than two scans with a combiner, whose hedges ship few rows. It is about the round
 /// trip between regions that a hedge costs.
 const MIN_WIDE_GRACE_PERIOD: Duration = Duration::from_millis(30);
 
@@ -90,6 +90,11 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
     let Some(&(_, TaskAssignment { query, coordinator, attempt, .. })) = assignments.first() else {
         return Bytes::new();
     };
+    let is_wide_scan = combiner.is_some()
+        && assignments.len() > 2
+        && broadcast_inputs.is_empty()
+        && assignments.iter().all(|(_, assignment)| assignment.inputs.is_empty());
+    let min_period = if is_wide_scan { MIN_WIDE_GRACE_PERIOD } else { MIN_GRACE_PERIOD };
     let query_state = executor.queries.open_state(query);
     let start_attempt = |(node, mut assignment): (NodeId, TaskAssignment)| {
         assignment.inputs.extend_from_slice(&broadcast_inputs);
@@ -102,7 +107,7 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
         (attempt, reply.boxed())
     };
     let mut attempts: HashMap<_, _> = assignments.into_iter().map(start_attempt).collect();
-    let mut reply = collect_replies(&mut attempts).await;
+    let mut reply = collect_replies(&mut attempts, min_period).await;
     if let Some((stage_index, fragment)) = combiner {
         let sources = reply.separate.iter().filter_map(|(_, reply)| find_inline_source(reply));
         let (kind, sources) = (ExchangeKind::Gather, sources.collect());
@@ -128,9 +133,11 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
     encode_message(&reply)
 }
 
-/// Removes `attempts` as they end, until all have, one has failed, or the grace period is over.
+/// Removes `attempts` as they end, until all have, one has failed, or the grace period is over. That
+/// lasts at least `min_period`.
 async fn collect_replies(
     attempts: &mut HashMap<AttemptId, BoxFuture<'static, TaskReply>>,
+    min_period: Duration,
 ) -> BatchReply {
     let (start_time, half_count) = (Instant::now(), attempts.len().div_ceil(2));
     let mut running: FuturesUnordered<_> =
@@ -150,7 +157,6 @@ async fn collect_replies(
         }
         if batch.separate.len() == half_count {
             let median = start_time.elapsed();
-            let min_period = if half_count > 1 { MIN_WIDE_GRACE_PERIOD } else { MIN_GRACE_PERIOD };
             let grace_period = median.clamp(min_period, MAX_GRACE_PERIOD).max(median / 2);
             deadline = Some(Instant::now() + grace_period);
         }

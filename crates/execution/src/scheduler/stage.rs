@@ -22,7 +22,8 @@ const STRAGGLER_MARGIN: Duration = Duration::from_millis(300);
 const REGIONAL_STRAGGLER_RATIO: f64 = 3.0;
 /// A task that its relay reports as late is hedged at once, if it reads fewer bytes from exchanges.
 const MAX_PROMPT_HEDGE_INPUT_SIZE: u64 = 1 << 20;
-/// A stage is short if it has this many tasks, and its median task ends within [`STRAGGLER_MARGIN`].
+/// A stage is short if it has this many tasks, reads no exchange, and its median task ends within
+/// [`STRAGGLER_MARGIN`].
 pub const MIN_SHORT_STAGE_TASK_COUNT: usize = 9;
 /// A straggler of a short stage has run twice the median duration, and at least this much longer. That
 /// exceeds the grace period of a relay, whose report tells a slow member from a slow relay.
@@ -207,7 +208,7 @@ impl StageState {
         if task.attempts.len() == 1 && self.hedged_tasks.len() < hedge_budget {
             let short_limit = typical.duration + typical.duration.max(SHORT_STAGE_MARGIN);
             if has_credit
-                && has_small_input
+                && attempt.input_size == 0
                 && self.is_short(typical)
                 && (attempt.is_late || age > short_limit)
             {

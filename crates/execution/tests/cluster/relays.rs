@@ -27,8 +27,13 @@ async fn relays_run_the_combiner() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_or_stopped_member_or_relay_changes_no_row() {
-    let mut fixture = Fixture::start(9, 1000).await;
-    for (node, is_stopped) in [(1, false), (4, false), (2, true), (4, true)] {
+    let cases = [(1, false, None), (4, false, None), (2, true, None), (4, true, Some(2))];
+    for (node, is_stopped, earlier_stopped_node) in cases {
+        // A coordinator that has found `node` late in an earlier case would give it no task.
+        let mut fixture = Fixture::start(9, 1000).await;
+        if let Some(earlier_node) = earlier_stopped_node {
+            fixture.cluster.stop_node(earlier_node).await;
+        }
         fixture.gates[node].set_closed(true);
         let stream = fixture.start_query(build_relayed_scan(&fixture)).unwrap();
         if is_stopped {
