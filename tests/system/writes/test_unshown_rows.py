@@ -147,3 +147,41 @@ def test_scan_whose_condition_excludes_a_deleted_row_hides_no_lost_update(
     editor.execute("SELECT quantity FROM stock WHERE id = 2")
     run_until_visible(editor, UPDATE)
     assert list_lost_values(editor, "quantity") == [7]
+
+
+@pytest.mark.xfail_cases(
+    "count",
+    strict=True,
+    raises=AssertionError,
+    reason="any query of a reloaded table replaces those before the reload",
+)
+@pytest.mark.parametrize(
+    "query", ["SELECT count(*) FROM stock", "SELECT 1"], ids=["count", "control"]
+)
+def test_aggregate_after_a_reload_hides_no_lost_update(start_cluster, query):
+    editor, other = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
+    editor.execute(LOOKUP)
+    run_until_visible(other, "TRUNCATE stock; INSERT INTO stock VALUES (1, 7, 1)")
+    editor.execute(query)
+    editor.execute(UPDATE)
+    assert list_lost_values(editor, "quantity") == [7]
+
+
+@pytest.mark.xfail_cases(
+    "constant",
+    strict=True,
+    raises=AssertionError,
+    reason="a computed value counts as set if its transaction also sets a constant in the table",
+)
+@pytest.mark.parametrize("shelf", ["5", "shelf * 2"], ids=["constant", "control"])
+def test_own_computed_value_beside_another_write_hides_no_lost_update(start_cluster, shelf):
+    editor, other = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
+    editor.execute(LOOKUP)
+    run_until_visible(
+        editor,
+        f"""UPDATE stock SET quantity = quantity * 2 WHERE id = 1;
+            UPDATE stock SET shelf = {shelf} WHERE id = 2""",
+    )
+    run_until_visible(other, "UPDATE stock SET quantity = 7 WHERE id = 1")
+    editor.execute(UPDATE)
+    assert list_lost_values(editor, "quantity") == [7]
