@@ -59,7 +59,10 @@ async fn publication_delay_ends_by_itself_or_when_a_client_waits() {
     };
     tokio::time::timeout(TIMEOUT, wait_for_rows).await.unwrap();
 
-    node.set_publication_delay(100 * TIMEOUT).await;
+    // A mirror publishes the commit if the origin's node answers late.
+    for node in cluster.list_nodes() {
+        node.set_publication_delay(100 * TIMEOUT).await;
+    }
     let token = commit_keys(node, 5..10, 10).await.unwrap();
     assert_eq!(count_rows(&cluster, 1, &token, 10).await, 10);
     tokio::time::sleep(Duration::from_secs(1)).await;
