@@ -14,6 +14,7 @@ FIRST_NEGOTIATED_VERSION = 8
 SOURCE_PATH = re.compile(
     r"crates/(?!rumordb/|load/|store/|postgres/|workload/)\w+/src/(?!.*tests).*\.rs"
 )
+CACHE_PREFIX = "crates/fusion/src/lookup/cache/saved"
 SERIALIZED_TYPE = re.compile(
     r"^#\[derive\([^)]*\bSerialize\b[^)]*\)\]\n"
     r"((?:#\[.*\n)*(?:pub\S* )?(?:struct|enum) (\w+)(?:.*[;}]$|(?s:.*?)^[})]))",
@@ -80,8 +81,26 @@ def list_violations(released_sources, sources):
     ]
 
 
+def split_cache_sources(sources):
+    """Return the sources of the messages, and those of the file `dimension-cache`."""
+    cache_sources = {path: sources[path] for path in sources if path.startswith(CACHE_PREFIX)}
+    return {path: sources[path] for path in sources.keys() - cache_sources.keys()}, cache_sources
+
+
 def test_changes_since_the_last_release_fit_the_protocol_version():
-    assert list_violations(read_released_sources(), read_current_sources()) == []
+    released_sources, _ = split_cache_sources(read_released_sources())
+    assert list_violations(released_sources, read_current_sources()) == []
+
+
+def test_changed_record_of_the_dimension_cache_needs_another_format_version():
+    old, new = (
+        split_cache_sources(read())[1] for read in (read_released_sources, read_current_sources)
+    )
+    old_version, new_version = (
+        re.search(r"FORMAT_VERSION: u32 = (\d+)", sources[f"{CACHE_PREFIX}.rs"])[1]
+        for sources in (old, new)
+    )
+    assert old_version != new_version or collect_definitions(old) == collect_definitions(new)
 
 
 @pytest.mark.parametrize(

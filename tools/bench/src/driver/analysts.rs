@@ -19,8 +19,10 @@ use super::{DriverArguments, Run, Schedule};
 
 /// Queries are dealt to this many connections, so that a slow one delays no other.
 const ANALYST_COUNT: u16 = 24;
-/// At high rates, there is a connection for each query that is due within this time.
+/// With the dashboard mix, there is a connection for each query that is due within this time.
 const DASHBOARD_INTERVAL_SECONDS: f64 = 0.25;
+/// The same for other queries. A latency above it limits their rate.
+const ANALYST_INTERVAL_SECONDS: f64 = 1.0;
 const MAX_DASHBOARD_COUNT: u16 = 1400;
 
 /// The name and the expression over `system.last_query` of each entry of [`Answer::usage`].
@@ -65,10 +67,11 @@ impl Analysts {
         let usage_sql = format!("SELECT {} FROM system.last_query", columns.join(", "));
         let kinds = run.arguments.dashboards.as_deref();
         let mix = kinds.map(|kinds| DashboardMix::new(&run.dataset, kinds)).transpose()?;
+        let interval_seconds =
+            if mix.is_some() { DASHBOARD_INTERVAL_SECONDS } else { ANALYST_INTERVAL_SECONDS };
         let analyst_count = match run.arguments.queries_per_second {
             ..=0.0 => 0,
-            rate => ((rate * DASHBOARD_INTERVAL_SECONDS) as u16)
-                .clamp(ANALYST_COUNT, MAX_DASHBOARD_COUNT),
+            rate => ((rate * interval_seconds) as u16).clamp(ANALYST_COUNT, MAX_DASHBOARD_COUNT),
         };
         let connections = (0..analyst_count).map(|index| {
             let address = run.choose_source_address(ClientKind::Analyst, index);

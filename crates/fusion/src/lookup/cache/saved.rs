@@ -28,7 +28,7 @@ use super::state::{CachedDimension, DimensionCache, KeyColumn, RETENTION_PERIOD,
 use crate::saved_records::{read_record, write_record};
 
 /// Raise it whenever a record changes. The file of another version is ignored.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// A smaller block is built sooner than its segment is identified.
 const MIN_SAVED_KEY_COUNT: usize = 1024;
 /// The time for which a stopping node writes blocks.
