@@ -24,6 +24,11 @@ The redirects first formed chains of names, and three patches of the rule for a 
 
 One table must have all column names of the other, so that a migration which reuses a name for other data publishes nothing. The symmetry covers a reverted swap without a special case.
 
+The first version of that rule updated the names after each entry, and [three bugs](../bugs/stores/successor-chosen-within-a-commit.md) followed. They are now derived once for each commit, from the names before and after it.
+
+One table for each vacated name was not enough either, because the right table depends on which one the publication has listed. So the catalog records each handover of a name from one table to a related one, and an entry
+follows them from its listed table. A table that merely had the name is published while it has it, as in 465115b8.
+
 A restore has no history, so a backup carries the redirects and the column ids, and an annotation restores them. Earlier releases ignore that annotation.
 
 ## Filters

@@ -69,7 +69,8 @@ impl Catalog {
         let restored =
             restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
         let privilege_id = restored.map_or(privilege_id, |(restored_id, _)| *restored_id);
-        let replaced = self.replaced_tables.get(&(privilege_id, table_name.to_owned())).cloned();
+        let replaced =
+            self.former_names.replaced_tables.get(&(privilege_id, table_name.to_owned())).cloned();
         let table = replaced.or_else(|| self.resolve_last_copy(privilege_id).map(Arc::new))?;
         let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;
         Some(table.schema.columns[index].name.clone())
@@ -150,16 +151,11 @@ impl Catalog {
         })
     }
 
-    /// Updates the former names and the identities for `entry` of `table`. Call it before the entry is applied.
+    /// Updates the takeover columns and the identities for `entry` of `table`. Call it before the entry is applied.
     pub(super) fn track_identity(&mut self, table: TableId, entry: &Entry) {
         match entry {
             Entry::AlterTable { alteration: Alteration::Rename(name), .. } => {
-                let (name, Some(former)) = (name.to_string(), self.find_table_name(table)) else {
-                    return;
-                };
-                // A table that has lost its name to a concurrent statement vacates none.
-                let has_name =
-                    self.names.find_last_claim(&former).is_some_and(|claim| claim.object == table);
+                let name = name.to_string();
                 // The repetition of an earlier rename, by an equal concurrent statement, has no effect.
                 let renames = self.alterations.get(&table).map(|all| &all.committed_renames);
                 let change_id = hash_to_integer(entry);
@@ -173,8 +169,6 @@ impl Catalog {
                         let columns = columns.map(|column| (column.name.clone(), column.id));
                         self.takeover_columns.insert(lineage_id, columns.collect());
                     }
-                    self.former_names.extend(has_name.then_some((former, lineage_id)));
-                    self.take_former_name(&name, lineage_id);
                 }
             }
             Entry::Annotation { metadata, .. } => {
@@ -190,19 +184,11 @@ impl Catalog {
                     }
                     let lineage_id = self.find_lineage_id(table);
                     let names = identity.names.iter().filter(|former| **former != name);
-                    self.former_names.extend(names.map(|former| (former.clone(), lineage_id)));
+                    self.restore_former_names(names.cloned(), lineage_id);
                     self.former_identities.insert(table, identity.into());
                 }
             }
-            _ => {
-                if let Some((definition, _)) = entry.get_definition()
-                    && !definition.primary_key.is_empty()
-                    && !self.creations.contains_key(&table)
-                {
-                    let privilege_id = entry.get_inherited_privilege_id().unwrap_or(table);
-                    self.take_former_name(&definition.name, privilege_id);
-                }
-            }
+            _ => {}
         }
     }
 

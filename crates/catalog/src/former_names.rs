@@ -3,95 +3,196 @@
 //! The name stands for the renamed table, through all further renames and copies, until a table takes that name.
 //! A table that takes any other name of the renamed table is unrelated to it, unless it is its *successor*: one
 //! commit passes the name from one table to the other, and one of them has all column names of the other.
+//!
+//! A table that has taken the name and gives it up again keeps the publication only after a [`Handover`].
+//!
+//! Only the names before and after a commit count, and the columns after it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use itertools::Itertools;
 use rumordb_types::{CommitId, TableId};
 
-use super::names::NameClaims;
+use super::names::strip_conflict_suffix;
 use super::{Catalog, CatalogTable};
 
-/// The names before the commit of the last entry.
+/// The effects of all renames. Each id is a privilege id, and each name is a full name.
+#[derive(Clone, Debug, Default)]
+pub(super) struct FormerNames {
+    /// The table for each name that a rename or a drop has vacated, and that no table has taken since.
+    table_ids: OrdMap<String, TableId>,
+    /// By table and former name. The table for which a name stands has none, so they form no cycle.
+    handovers: OrdMap<(TableId, String), Handover>,
+    /// By table and former name, each renamed table as it was when the name ceased to stand for it.
+    pub replaced_tables: OrdMap<(TableId, String), Arc<CatalogTable>>,
+}
+
+/// The transfer of a name to a related table: within one commit, or to one with nested columns.
+#[derive(Clone, Copy, Debug)]
+struct Handover {
+    successor_id: TableId,
+    /// Whether one commit has replaced the table. Otherwise, the successor may be a scratch table, so its drop
+    /// returns the name.
+    is_atomic: bool,
+}
+
+/// The state before the commit of the last entry.
 #[derive(Clone, Debug, Default)]
 pub(super) struct CommitStart {
     commit: Option<CommitId>,
-    names: NameClaims<TableId>,
-    former_names: OrdMap<String, TableId>,
-    existing_ids: OrdSet<TableId>,
-    /// The successors after the entries of the commit so far, from privilege id to privilege id.
-    successors: OrdMap<TableId, TableId>,
+    former_names: FormerNames,
+    /// The name that each table with an entry in the commit had, by the id of its creation.
+    table_names: OrdMap<TableId, Option<String>>,
+    /// By privilege id, each of these tables as it was when another one claimed that name.
+    replaced_tables: OrdMap<TableId, Arc<CatalogTable>>,
 }
 
 impl Catalog {
-    /// Returns the table with the full name `name`, or the one that it stands for.
-    pub fn follow_table_name(&self, name: &str) -> Option<&Arc<CatalogTable>> {
-        match self.former_names.get(name) {
-            Some(&id) => self.find_relation_by_privilege_id(id),
-            None => self.find_table(name),
+    /// Returns the table with the full name `name`, or else the one that the name stands for in a
+    /// publication which has listed the table with the privilege id `listed_id` under it.
+    pub fn follow_table_name(&self, name: &str, listed_id: TableId) -> Option<&Arc<CatalogTable>> {
+        let last_holder_id = self.former_names.table_ids.get(name);
+        let last_holder = last_holder_id.and_then(|&id| self.find_relation_by_privilege_id(id));
+        if let Some(table) = self.find_table(name).filter(|_| last_holder.is_none()) {
+            return Some(table);
         }
+        // A restore has given the listed table another id.
+        if self.list_claimant_ids(name).all(|id| id != listed_id) {
+            return last_holder;
+        }
+        let (mut id, mut table) = (listed_id, self.find_relation_by_privilege_id(listed_id));
+        while let Some(handover) = self.former_names.handovers.get(&(id, name.to_owned())) {
+            id = handover.successor_id;
+            table =
+                self.find_relation_by_privilege_id(id).or(table.filter(|_| !handover.is_atomic));
+        }
+        table
+    }
+
+    /// Iterates over the tables that [`Self::follow_table_name`] can return for `name`.
+    pub fn list_name_holders(&self, name: &str) -> impl Iterator<Item = &Arc<CatalogTable>> {
+        let mut ids = HashSet::new();
+        for mut id in self.list_claimant_ids(name) {
+            while ids.insert(id)
+                && let Some(handover) = self.former_names.handovers.get(&(id, name.to_owned()))
+            {
+                id = handover.successor_id;
+            }
+        }
+        ids.extend(self.former_names.table_ids.get(name));
+        ids.into_iter().filter_map(|id| self.find_relation_by_privilege_id(id))
+    }
+
+    /// Iterates over the privilege ids of the tables that have claimed `name`.
+    fn list_claimant_ids(&self, name: &str) -> impl Iterator<Item = TableId> {
+        self.names.list_objects(strip_conflict_suffix(name)).map(|id| self.find_lineage_id(id))
     }
 
     /// Returns the former names of each table, by its privilege id.
     pub(super) fn group_former_names(&self) -> HashMap<TableId, Vec<String>> {
-        self.former_names.iter().map(|(name, &id)| (id, name.clone())).into_group_map()
+        self.former_names.table_ids.iter().map(|(name, &id)| (id, name.clone())).into_group_map()
     }
 
-    /// Records that the table with the privilege id `id` takes `name`.
-    pub(super) fn take_former_name(&mut self, name: &str, id: TableId) {
-        if let Some(former_id) = self.former_names.remove(name).filter(|&former_id| former_id != id)
-        {
-            self.record_replaced_table(former_id, name);
-        }
+    /// Lets `names` stand for the restored table with the privilege id `id`.
+    pub(super) fn restore_former_names(
+        &mut self,
+        names: impl Iterator<Item = String>,
+        id: TableId,
+    ) {
+        self.commit_start.former_names.table_ids.extend(names.map(|name| (name, id)));
     }
 
-    /// Records the current names if the next entry is the first of `commit`.
-    pub(super) fn track_commit_start(&mut self, commit: Option<CommitId>) {
+    /// Records the name that `table` had before `commit`. Call it before each entry of `table` is applied.
+    pub(super) fn track_commit_start(&mut self, commit: Option<CommitId>, table: TableId) {
         if self.commit_start.commit != commit {
-            self.commit_start = CommitStart {
-                commit,
-                names: self.names.clone(),
-                former_names: self.former_names.clone(),
-                existing_ids: self.existing_ids.clone(),
-                successors: OrdMap::new(),
-            };
+            self.update_former_names();
+            let former_names = self.former_names.clone();
+            self.commit_start = CommitStart { commit, former_names, ..CommitStart::default() };
+        }
+        let name = self.find_held_name(table);
+        self.commit_start.table_names.entry(table).or_insert(name);
+    }
+
+    /// Keeps the table that had `name` before the commit as it is now. Call it before a claim of `name` is added.
+    pub(super) fn track_name_claim(&mut self, name: &str) {
+        if let Some(claim) = self.names.find_last_claim(name)
+            && let Some(Some(start_name)) = self.commit_start.table_names.get(&claim.object)
+            && start_name == name
+            && let id = self.find_lineage_id(claim.object)
+            && let Some(table) = self.resolve_last_copy(id)
+        {
+            self.commit_start.replaced_tables.insert(id, Arc::new(table));
         }
     }
 
-    /// Gives the former names of the table that had `name` before the commit to its successor, or back to it
-    /// if it has none. Call it after each entry of a table that had or has `name`.
-    pub(super) fn update_successor(&mut self, name: &str) {
-        let start = &self.commit_start;
-        let Some(original) = start.names.find_last_claim(name).map(|claim| claim.object) else {
-            return;
-        };
-        if start.former_names.contains_key(name) || !start.existing_ids.contains(&original) {
-            return;
-        }
-        let original_id = self.find_lineage_id(original);
-        let previous_id = *start.successors.get(&original_id).unwrap_or(&original_id);
-        let holder = self.names.find_last_claim(name).map(|claim| claim.object).filter(|&holder| {
-            self.existing_ids.contains(&holder)
-                && self.find_table_name(holder).is_some_and(|current| current == name)
-                && (self.find_lineage_id(holder) == previous_id
-                    || self.are_columns_nested(original, holder))
-        });
-        let successor_id = holder.map_or(original_id, |holder| self.find_lineage_id(holder));
-        if successor_id == previous_id {
-            return;
-        }
-        for (former_name, id) in start.former_names.clone() {
-            if id == original_id && self.former_names.get(&former_name) == Some(&previous_id) {
-                self.record_replaced_table(original_id, &former_name);
-                self.former_names.insert(former_name, successor_id);
+    /// Derives the former names from those before the last commit, as if it ended with the entries so far.
+    pub(super) fn update_former_names(&mut self) {
+        self.former_names = self.commit_start.former_names.clone();
+        let start_names = self.commit_start.table_names.clone();
+        for (&id, start_name) in &start_names {
+            // A table that has lost its name to a concurrent statement has not released it.
+            if let Some(name) = start_name
+                && (!self.existing_ids.contains(&id) || self.find_table_name(id) != *start_name)
+            {
+                self.release_name(name, self.find_lineage_id(id));
             }
         }
-        self.commit_start.successors.insert(original_id, successor_id);
+        for (&id, start_name) in &start_names {
+            if let Some(name) =
+                self.find_held_name(id).filter(|name| Some(name) != start_name.as_ref())
+            {
+                self.take_former_name(&name, self.find_lineage_id(id));
+            }
+        }
     }
 
-    /// Returns whether one of the tables that were created as `left` and `right` has all column names of the other.
+    /// Records that the commit has renamed or dropped the table with the privilege id `id`, which had `name`.
+    fn release_name(&mut self, name: &str, id: TableId) {
+        let claimant = self.names.find_last_claim(name).map(|claim| claim.object);
+        let holder =
+            claimant.filter(|&holder| self.find_held_name(holder).as_deref() == Some(name));
+        let Some(holder_id) = holder.map(|holder| self.find_lineage_id(holder)) else {
+            self.former_names.table_ids.insert(name.to_owned(), id);
+            return;
+        };
+        if holder_id == id {
+            return;
+        }
+        let handover = Some(Handover { successor_id: holder_id, is_atomic: true });
+        self.record_replaced_table(id, name, handover);
+        if self.are_columns_nested(id, holder_id) {
+            let table_ids = self.commit_start.former_names.table_ids.clone();
+            for (former_name, _) in table_ids.iter().filter(|(_, former_id)| **former_id == id) {
+                self.record_replaced_table(id, former_name, handover);
+                self.former_names.handovers.remove(&(holder_id, former_name.clone()));
+                self.former_names.table_ids.insert(former_name.clone(), holder_id);
+            }
+        }
+    }
+
+    /// Records that the table with the privilege id `id` has taken `name`.
+    fn take_former_name(&mut self, name: &str, id: TableId) {
+        self.former_names.handovers.remove(&(id, name.to_owned()));
+        if let Some(former_id) = self.former_names.table_ids.remove(name)
+            && former_id != id
+        {
+            let handover = Handover { successor_id: id, is_atomic: false };
+            let handover = self.are_columns_nested(former_id, id).then_some(handover);
+            self.record_replaced_table(former_id, name, handover);
+        }
+    }
+
+    /// Returns the full name of `table`, unless it is a view, is dropped or has lost that name.
+    fn find_held_name(&self, table: TableId) -> Option<String> {
+        self.find_table_name(table).filter(|name| {
+            self.existing_ids.contains(&table)
+                && self.names.find_last_claim(name).is_some_and(|claim| claim.object == table)
+        })
+    }
+
+    /// Returns whether one of the tables with the privilege ids `left` and `right` has all column names of the other.
     fn are_columns_nested(&self, left: TableId, right: TableId) -> bool {
         let has_all_columns = |table: &CatalogTable, other: &CatalogTable| {
             other.schema.columns.iter().enumerate().all(|(index, column)| {
@@ -100,16 +201,23 @@ impl Catalog {
                     || table.schema.find_column_by_name(&column.name).is_some()
             })
         };
-        let tables = self.resolve_created_table(left).zip(self.resolve_created_table(right));
+        let tables = self.resolve_last_copy(left).zip(self.resolve_last_copy(right));
         tables.is_some_and(|(left, right)| {
             has_all_columns(&left, &right) || has_all_columns(&right, &left)
         })
     }
 
-    /// Keeps the table with the privilege id `id` as it is when `name` ceases to stand for it.
-    fn record_replaced_table(&mut self, id: TableId, name: &str) {
-        if let Some(table) = self.resolve_last_copy(id) {
-            self.replaced_tables.insert((id, name.to_owned()), Arc::new(table));
+    /// Records that `name` ceases to stand for the table with the privilege id `id`. `handover` is `None` if an
+    /// unrelated table has taken it.
+    fn record_replaced_table(&mut self, id: TableId, name: &str, handover: Option<Handover>) {
+        let key = (id, name.to_owned());
+        // A dropped table no longer changes.
+        if self.existing_ids.contains(self.privilege_heirs.get(&id).unwrap_or(&id))
+            && let Some(table) = (self.commit_start.replaced_tables.get(&id).cloned())
+                .or_else(|| self.resolve_last_copy(id).map(Arc::new))
+        {
+            self.former_names.replaced_tables.insert(key.clone(), table);
         }
+        self.former_names.handovers.extend(handover.map(|handover| (key, handover)));
     }
 }

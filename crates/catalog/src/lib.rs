@@ -111,13 +111,10 @@ pub struct Catalog {
     /// The keys of `creations` that are not in `drops`.
     existing_ids: OrdSet<TableId>,
     names: NameClaims<TableId>,
-    /// The privilege id of the table for each full name that a rename has vacated, and that no table has taken since.
-    former_names: OrdMap<String, TableId>,
+    former_names: former_names::FormerNames,
     commit_start: former_names::CommitStart,
     /// By privilege id, the columns that a table had when it took another table's name.
     takeover_columns: OrdMap<TableId, former_identity::NamedColumns>,
-    /// By privilege id and former name, each renamed table as it was when another took that name.
-    replaced_tables: OrdMap<(TableId, String), Arc<CatalogTable>>,
     /// By the privilege id of a restored table.
     former_identities: OrdMap<TableId, Arc<FormerIdentity>>,
     alterations: OrdMap<TableId, Arc<TableAlterations>>,

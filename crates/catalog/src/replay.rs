@@ -81,8 +81,7 @@ impl Catalog {
                 self.legacy_heirs.insert(id);
             }
         }
-        self.track_commit_start(commit.id);
-        let previous_name = self.find_table_name(id);
+        self.track_commit_start(commit.id, id);
         self.track_identity(id, entry);
         self.track_rename(id, entry, commit);
         self.track_undoable_change(id, entry, commit);
@@ -200,9 +199,6 @@ impl Catalog {
                 self.end_generation(generation.id, &VersionVector::default());
             }
         }
-        for name in previous_name.into_iter().chain(self.find_table_name(id)).dedup() {
-            self.update_successor(&name);
-        }
         id
     }
 
@@ -235,6 +231,7 @@ impl Catalog {
         if let Some(previous_claim) = self.names.find_last_claim(&name) {
             self.mark_table_changed(previous_claim.object);
         }
+        self.track_name_claim(&name);
         self.name_versions.add_name(table, &name);
         self.names.add_claim(name, claim_id, table);
     }

@@ -120,6 +120,7 @@ impl Catalog {
 
     /// Applies the changes of the marked tables.
     pub(super) fn resolve_tables(&mut self) {
+        self.update_former_names();
         // A view and the names of indexes depend on other tables, so a second pass derives them.
         let mut dependent_ids = BTreeSet::new();
         for id in std::mem::take(&mut self.resolution.changed_ids) {

@@ -154,13 +154,21 @@ impl Session {
         &mut self,
         name: &RelationName,
     ) -> SqlResult<()> {
-        let table = self.snapshot.catalog.follow_table_name(&name.to_string()).cloned();
-        let Some(table) = table.filter(|table| table.sql_name != *name) else { return Ok(()) };
-        if self.require_ownership(&table).is_ok() || !self.has_store_tables() {
+        let catalog = self.snapshot.catalog.clone();
+        let is_protected = |session: &Self, table: &CatalogTable| {
+            table.sql_name != *name && session.require_ownership(table).is_err()
+        };
+        if !self.has_store_tables()
+            || !catalog.list_name_holders(&name.to_string()).any(|table| is_protected(self, table))
+        {
             return Ok(());
         }
         for (publication, text) in self.list_publications_for_check().await? {
-            if PublicationEntry::decode_list(&text)?.iter().any(|entry| entry.name == *name) {
+            let entries = PublicationEntry::decode_list(&text)?;
+            if let Some(entry) = entries.iter().find(|entry| entry.name == *name)
+                && let Some(table) = entry.find_source(&catalog)
+                && is_protected(self, table)
+            {
                 let message = format!(
                     "must be owner of table {} to replace it under the name {name} in publication \"{publication}\"",
                     table.name

@@ -47,7 +47,7 @@ impl PublicationEntry {
     }
 
     pub fn find_source<'a>(&self, catalog: &'a Catalog) -> Option<&'a Arc<CatalogTable>> {
-        catalog.follow_table_name(&self.name.to_string())
+        catalog.follow_table_name(&self.name.to_string(), self.table_id)
     }
 
     pub fn get_published_name(&self) -> &str {
