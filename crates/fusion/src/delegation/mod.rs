@@ -34,10 +34,15 @@ use crate::wire::{decode_batch, decode_message, encode_message};
 /// On fewer nodes, the call to a delegate costs a good part of what the scan's own calls do.
 const MIN_NODE_COUNT: usize = 9;
 const FIRST_PROTOCOL_VERSION: u8 = 9;
-/// The delegates that a query tries. The next one is called if the previous has failed or is silent.
+/// The delegates that a query tries. The next one is called if the previous has failed, is silent or is late.
 const MAX_DELEGATE_COUNT: usize = 2;
 /// The time after which a delegate that has not responded is probed.
 const PROBE_DELAY: Duration = Duration::from_millis(100);
+/// The time after which the next delegate is called too. A link can pass probes and lose requests.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long gossip may take to report the cut of a response as readable.
+const GOSSIP_TIMEOUT: Duration = Duration::from_millis(500);
+const GOSSIP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// The cut of a response counts as readable for this long. Gossip has reported it by then.
 const READABLE_PERIOD: Duration = Duration::from_secs(5);
 const MAX_SCAN_COUNT: usize = 1024;
@@ -152,6 +157,10 @@ pub async fn delegate_scan(
     let cut = executor.get_replication().expand_cut(&cut).ok()?;
     // The delegate omits a commit that it knows to be void.
     cut.vector.covers(&read_plan.cut.vector).then_some(())?;
+    // The delegate may have read from replicas that this node cannot reach.
+    if read_plan.replicas.iter().any(|replicas| replicas.len() == 1) {
+        tokio::time::timeout(GOSSIP_TIMEOUT, wait_until_readable(executor, &cut)).await.ok()?;
+    }
     let graph = decode_batch(&groups).and_then(|groups| scan.substitute_groups(graph, &groups));
     let graph =
         graph.inspect_err(|error| tracing::debug!(%error, "cannot use a merged scan")).ok()?;
@@ -164,6 +173,12 @@ pub async fn delegate_scan(
     })
 }
 
+async fn wait_until_readable(executor: &Executor, cut: &Cut) {
+    while !executor.get_replication().get_view().get_readable_cut().vector.covers(&cut.vector) {
+        tokio::time::sleep(GOSSIP_CHECK_INTERVAL).await;
+    }
+}
+
 /// Returns the first response of the first few `delegates`.
 async fn call_delegates(
     executor: &Executor,
@@ -174,7 +189,9 @@ async fn call_delegates(
     let is_supported =
         |&node: &NodeId| network.get_protocol_version(node) >= Some(FIRST_PROTOCOL_VERSION);
     let mut calls = FuturesUnordered::new();
-    for delegate in delegates.into_iter().filter(is_supported).take(MAX_DELEGATE_COUNT) {
+    let delegates =
+        Vec::from_iter(delegates.into_iter().filter(is_supported).take(MAX_DELEGATE_COUNT));
+    for &delegate in &delegates {
         calls.push(network.call_service(
             delegate,
             TrafficClass::Query,
@@ -193,6 +210,7 @@ async fn call_delegates(
                 }
             }
             () = wait_for_silence => executor.suspect_node(delegate),
+            () = tokio::time::sleep(HEDGE_DELAY), if delegates.last() != Some(&delegate) => {}
         }
     }
     None
