@@ -1,11 +1,14 @@
 """Writes, removals and maintenance on small and full disks."""
 
+import itertools
 import math
 import os
 import random
 import shutil
 import subprocess
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -399,6 +402,34 @@ def test_vacuum_needs_no_space_for_rows_that_have_just_expired(small_cluster):
     wait_for_expiry(connection, "events")
     connection.execute("VACUUM")
     assert notices == []
+
+
+@pytest.mark.xfail(reason="a known issue")
+@pytest.mark.load_sensitive
+@pytest.mark.parametrize("deletion_tables", [("kept", "events"), ("kept",)], ids=["both", "kept"])
+def test_vacuum_leaves_space_for_inserts_beside_expired_rows(small_cluster, deletion_tables):
+    """`kept` has 64 MiB, 48 MiB are free, and 43 MiB of `events` have just expired."""
+    connection, notices = connect_with_notices(small_cluster, 0, has_token=True)
+    for table in ("events", "kept", "sales"):
+        create_events(connection, table)
+    for table, row_count, year in [("kept", 16384, 2100), ("events", 12288, 2000)]:
+        for first_id in range(0, row_count, 2048):
+            copy_events(connection, table, range(first_id, first_id + 2048), f"{year}-01-01")
+        # Maintenance merges the segments.
+        time.sleep(8)
+    for table in deletion_tables:
+        connection.execute(f"DELETE FROM {table} WHERE id = 10")
+    limit_free_space(small_cluster, 48)
+    connection.execute(f"ALTER TABLE events SET ({RETENTION})")
+    wait_for_expiry(connection, "events")
+    writer, insert_errors = small_cluster.connect(), []
+    with ThreadPoolExecutor(1) as executor:
+        vacuum = executor.submit(capture_error, connection, "VACUUM")
+        for row_id in itertools.takewhile(lambda _: not vacuum.done(), itertools.count()):
+            if error := capture_error(writer, f"INSERT INTO sales VALUES ({row_id}, now())"):
+                insert_errors.append(error.sqlstate)
+            time.sleep(0.002)
+    assert (vacuum.result(), notices, Counter(insert_errors)) == (None, [], {})
 
 
 @contextmanager
