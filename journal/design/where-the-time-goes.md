@@ -87,3 +87,7 @@ So the load is at 2.9 times its limit, the repeated query at 7 to 14 times, and 
   An index takes 3 bytes a row, or 500 MB for each column here, and all indexes may have about 500 MB together. They need to be on disk.
 
 I did not run the large groupings, the stores or a rebuild on these machines.
+
+## Third run: after the work on speed
+
+Thirty machines cannot show whether the histories of changed prices, the shared executions and the early hedges hold with ten times the fan-out, the writes and the origins of a cut. This run asks that, and where the time goes now.
