@@ -122,6 +122,10 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Caches for two years of sales](design/large-tables.md)
 - [Dimension blocks beyond the memory](design/spilled-blocks.md)
 - [The first execution over two years of sales](design/first-execution.md)
+- [Changed prices, ahead of the queries](design/changes-ahead-of-queries.md)
+- [One execution for the concurrent scans of a region](design/delegated-scans.md)
+- [Repeating a late task within a round trip](design/early-hedges.md)
+- [Indexes and partial aggregates on disk](design/derived-files.md)
 
 ### Tools and operation
 
@@ -143,6 +147,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Three billion sales on 300 machines](design/three-hundred-machines.md)
 - [Two years of sales on thirty machines](design/two-years-on-thirty-machines.md)
 - [Where the time goes at full size](design/where-the-time-goes.md)
+- [The main job on thirty machines, before and after the work on speed](design/speed-on-thirty-machines.md)
 - [What the correctness fixes cost the main workload](design/cost-of-the-correctness-fixes.md)
 
 ### Tests and code structure

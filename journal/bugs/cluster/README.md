@@ -78,3 +78,7 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [During the upgrade from 0.2.0, `CREATE INDEX` made other clients' tokens invalid](token-with-a-built-index.md)
 - [After the upgrade from 0.2.0, a view over `system.nodes` returned other columns](view-over-a-grown-system-table.md)
 - [A test of a dead coordinator timed out before its fault](shuffle-task-missed-its-gate.md)
+- [A shared execution gave a session a cut that its node could not read](delegate-returns-an-unreadable-cut.md)
+- [A repeated query waited 30 s for a delegate that received only small packets](delegate-that-receives-only-probes.md)
+- [A node on a new disk used the conflict rules of the previous release](new-disk-uses-earlier-rules.md)
+- [A node of the previous release joined an upgraded cluster, and conflicts disappeared](previous-release-joins-after-an-upgrade.md)

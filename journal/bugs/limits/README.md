@@ -36,3 +36,8 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [Queries waited while the slopes of unpopular items were built](queries-waited-for-all-slopes.md)
 - [An unreachable dimension discarded partial aggregates](region-cut-discarded-partial-aggregates.md)
 - [A client that stalled inside a large message made all other large messages fail](stalled-message-kept-its-share.md)
+- [Each query of a cold cluster looked up all keys](cold-queries-each-looked-up-all-keys.md)
+- [Each query repeated the search for the sales of unpopular items](searches-for-unpopular-items-multiplied.md)
+- [A stalled task was never repeated once the stage had used its hedges](stalled-task-without-a-hedge.md)
+- [Coordinators chose different join orders, and each order built its own partial aggregates](two-join-orders-built-two-views.md)
+- [Blocks that no query scanned read their dictionaries for each changed price](unscanned-blocks-read-their-dictionaries.md)

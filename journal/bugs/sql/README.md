@@ -85,3 +85,4 @@ These entries cover wrong or refused query results.
 - [A floating-point grouping key prevented partial aggregates](float-key-prevented-partial-aggregates.md)
 - [An imported range check refused every increment](imported-range-check.md)
 - [After a split of the partitions, a panic ended the maintenance of partial aggregates](maintenance-of-partial-aggregates-panicked.md)
+- [An anti join failed if its select list had a null test of the padded table](anti-join-with-a-selected-null-test.md)

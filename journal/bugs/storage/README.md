@@ -63,3 +63,6 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [One flipped bit in a spill file changed a sum, or ended the node](spill-files-had-no-checksums.md)
 - [One flipped bit stopped a cluster of one node](single-node-with-a-flipped-bit.md)
 - [One slow clock emptied the recycle bin if another node was down](slow-clock-started-the-recycle-period.md)
+- [An erasure destroyed a lost assignment that increments had followed](erased-assignment-before-increments.md)
+- [VACUUM fills a small disk while another table has expired rows](vacuum-needs-space-of-another-table.md)
+- [VACUUM returned with a warning on a saturated core](vacuum-on-a-saturated-core.md)

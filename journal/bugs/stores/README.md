@@ -32,7 +32,7 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A pending sale lands in the wrong column of a table that has taken the name](successor-matches-a-reused-column-name.md)
 - [A late sale is rejected if the filter reads the time below `OR`, in a function or in a literal](time-condition-found-by-name.md)
 - [A local copy keeps a row for a day after its time filter excludes it](time-filter-lags-a-day.md)
-- [Open: two gateways across a network partition decide one transaction differently](two-gateways-decide-one-transaction.md)
+- [Two gateways across a network partition decide one transaction differently (partly fixed)](two-gateways-decide-one-transaction.md)
 - [A read error in one outbox file stopped a store](unreadable-outbox-file.md)
 - [Temporary tables of other clients blocked a store with a refused transaction](unrelated-ddl-postpones-a-rejection.md)
 - [A store updates another store's row unless the filter is `integer_column = current_store()`](update-reaches-another-stores-row.md)
@@ -51,3 +51,8 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A row stayed in a local copy after its short time range](short-time-range-in-a-filter.md)
 - [An update of over 1,024 owners can reach another store's concurrent row](update-with-many-owners.md)
 - [A zeroed last file of the outbox lost its sales without a report](zeroed-last-outbox-file.md)
+- [Any role could replace a renamed published table](any-role-takes-a-published-name.md)
+- [A concurrent `CREATE TABLE` became the successor of a published table](concurrent-creation-became-a-successor.md)
+- [The sales in a deleted last outbox file were lost without a rejection](missing-last-outbox-file.md)
+- [A scratch table kept a publication after it gave up the published name](scratch-table-kept-a-published-name.md)
+- [An intermediate state of a commit chose the successor of a published table](successor-chosen-within-a-commit.md)

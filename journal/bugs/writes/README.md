@@ -85,3 +85,11 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A pool's client conflicts with its own writes on other connections (open)](false-conflicts-of-pools.md)
 - [A query without the row replaced that row's query after an own write](sole-writer-conflicts-with-itself.md)
 - [An own token or two increments hid an unread value at a cut-off node](unread-value-after-token-or-increments.md)
+- [A deletion conflicted with an own upsert that could not read its row](deletion-conflicts-with-own-unread-upsert.md)
+- [Equal upserts and `INSERT ... SELECT` statements counted once after a read](equal-upserts-after-a-read.md)
+- [An inserted key made a scan of other rows its source](inserted-key-joined-an-earlier-scan.md)
+- [A MERGE with a stored source failed on an increment by a subquery](merge-increment-with-a-stored-source.md)
+- [Queries and own writes did not follow a table to its copy](queries-did-not-follow-a-copy.md)
+- [A query after a write of its transaction was not the source of the next write](query-after-an-own-write-did-not-count.md)
+- [A scan replaced the query of a row that was deleted at its cut](scan-counted-for-a-deleted-row.md)
+- [A statement that showed no row of a table hid a lost update](statement-without-the-row-hid-lost-update.md)
