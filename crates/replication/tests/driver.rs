@@ -53,8 +53,10 @@ async fn publication_delay_ends_by_itself_or_when_a_client_waits() {
     node.set_publication_delay(Duration::from_millis(50)).await;
     commit_keys(node, 0..5, 10).await.unwrap();
     let wait_for_rows = async {
-        while count_rows(&cluster, 1, &Cut::default(), 10).await < 5 {
-            tokio::time::sleep(Duration::from_millis(20)).await;
+        for index in 0..3 {
+            while count_rows(&cluster, index, &Cut::default(), 10).await < 5 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
         }
     };
     tokio::time::timeout(TIMEOUT, wait_for_rows).await.unwrap();

@@ -470,13 +470,14 @@ mod tests {
             let writer = SlopeWriter::new(None, 2, GROUP_COUNT, MEMORY);
             let merged = merge_tables(&tables, writer).await.unwrap();
             assert!(read_entries(&merged) == expected);
-            let mut entry_counts = vec![0; list_hashes().len()];
-            let count_entry = |hash_index: usize, _, _: &[i64]| {
-                entry_counts[hash_index] += 1;
+            let mut entry_groups = vec![Vec::new(); list_hashes().len()];
+            let record_group = |hash_index: usize, group_index, _: &[i64]| {
+                entry_groups[hash_index].push(group_index);
                 Ok(())
             };
-            merged.visit_entries(list_hashes(), count_entry).unwrap();
-            assert!(entry_counts.iter().all(|&count| count <= GROUP_COUNT));
+            merged.visit_entries(list_hashes(), record_group).unwrap();
+            entry_groups.retain(|groups| groups.len() > MAX_UNSUMMED_ENTRY_COUNT as usize);
+            assert!(entry_groups.iter().all(|groups| groups.iter().all_unique()));
         }
     }
 
@@ -496,5 +497,13 @@ mod tests {
             assert_eq!(read_entries(&write_table(&slopes).unwrap())[&(0, 0)], slopes);
         }
         assert!(write_table(&[i64::MAX / 16, 0].repeat(17)).is_err());
+        // Up to `MAX_UNSUMMED_ENTRY_COUNT` entries stay separate, so their sum may exceed 64 bits.
+        let (table, mut sum) = (write_table(&[i64::MAX, 0, 1, 0]).unwrap(), 0);
+        let add_slope = |_, _, slopes: &[i64]| {
+            sum += i128::from(slopes[0]);
+            Ok(())
+        };
+        table.visit_entries([0], add_slope).unwrap();
+        assert_eq!(sum, 1 << 63);
     }
 }
