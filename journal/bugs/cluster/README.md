@@ -82,3 +82,4 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [A repeated query waited 30 s for a delegate that received only small packets](delegate-that-receives-only-probes.md)
 - [A node on a new disk used the conflict rules of the previous release](new-disk-uses-earlier-rules.md)
 - [A node of the previous release joined an upgraded cluster, and conflicts disappeared](previous-release-joins-after-an-upgrade.md)
+- [Open: two nodes with an outdated layout complete an upgrade early](two-outdated-nodes-complete-an-upgrade.md)

@@ -56,3 +56,4 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [The sales in a deleted last outbox file were lost without a rejection](missing-last-outbox-file.md)
 - [A scratch table kept a publication after it gave up the published name](scratch-table-kept-a-published-name.md)
 - [An intermediate state of a commit chose the successor of a published table](successor-chosen-within-a-commit.md)
+- [Open: equal inserts after a read count once at stores](equal-inserts-of-stores-count-once.md)

@@ -93,3 +93,4 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A query after a write of its transaction was not the source of the next write](query-after-an-own-write-did-not-count.md)
 - [A scan replaced the query of a row that was deleted at its cut](scan-counted-for-a-deleted-row.md)
 - [A statement that showed no row of a table hid a lost update](statement-without-the-row-hid-lost-update.md)
+- [Open: grouped and uncertain scans hide lost updates, or list false ones](grouped-and-uncertain-scans.md)
