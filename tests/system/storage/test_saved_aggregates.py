@@ -2,10 +2,11 @@
 
 import random
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from support.cluster import fetch_rows, fetch_value, wait_until
+from support.cluster import fetch_rows, wait_until
 from support.disk_faults import limit_free_space
 from support.erasure import find_files, run_vacuum
 from support.metrics import fetch_metric
@@ -37,15 +38,22 @@ def connect_analyst(cluster, index=0):
     return connection
 
 
-def run_checked_query(connection):
-    """Assert that QUERY equals a scan at the same cut, and return the number of rows that it has scanned."""
+def fetch_checked_metrics(connection):
+    """Assert that QUERY equals a scan at the same cut, and return its numbers of scanned rows and of retries."""
     with connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         rows = fetch_rows(connection, QUERY)
-        row_count = fetch_value(connection, "SELECT sum(rows_scanned) FROM system.last_query")
+        [metrics] = fetch_rows(
+            connection, "SELECT sum(rows_scanned), sum(retry_count) FROM system.last_query"
+        )
         connection.execute("SET LOCAL rumordb.partial_aggregates = off")
         assert rows == fetch_rows(connection, QUERY)
-    return row_count
+    return metrics
+
+
+def run_checked_query(connection):
+    """Return the number of scanned rows of fetch_checked_metrics()."""
+    return fetch_checked_metrics(connection)[0]
 
 
 def change_rows(connection, generator):
@@ -84,8 +92,12 @@ def start_nodes(cluster):
 
 
 def list_large_segments(cluster):
-    paths = cluster.directory.glob("n*/storage/*.segment")
-    return {path for path in paths if path.stat().st_size > 1 << 19}
+    paths = set()
+    for path in cluster.directory.glob("n*/storage/*.segment"):
+        with suppress(FileNotFoundError):
+            if path.stat().st_size > 1 << 19:
+                paths.add(path)
+    return paths
 
 
 def load_sales(cluster):
@@ -121,7 +133,11 @@ def load_sales(cluster):
 def test_first_query_after_a_crash_only_corrects_the_saved_aggregates(start_cluster, node_count):
     cluster, generator = start_cluster(node_count), random.Random(node_count)
     connection = load_sales(cluster)
-    for is_saved in [True, False, True]:
+    segments = list_large_segments(cluster)
+
+    def check_crash(is_saved):
+        """Return False if the query has scanned new segments of a merge, or a hedge has run on another replica."""
+        nonlocal connection, segments
         change_rows(connection, generator)
         if is_saved:
             wait_until_saved(cluster, connection)
@@ -129,7 +145,16 @@ def test_first_query_after_a_crash_only_corrects_the_saved_aggregates(start_clus
         connection.execute("CALL rumordb.wait_until_visible()")
         cluster.kill_nodes()
         connection = start_nodes(cluster)
-        assert run_checked_query(connection) <= MAX_SCANNED_ROW_COUNT
+        row_count, retry_count = fetch_checked_metrics(connection)
+        if row_count <= MAX_SCANNED_ROW_COUNT:
+            return True
+        old_segments, segments = segments, list_large_segments(cluster)
+        assert retry_count > 0 or old_segments - segments, f"{row_count} rows were scanned"
+        wait_until_saved(cluster, connection)
+        return False
+
+    for is_saved in [True, False, True]:
+        assert any(check_crash(is_saved) for _ in range(5)), "each first query scanned a partition"
 
 
 def invert_bytes(paths, generator):
