@@ -66,3 +66,4 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [An erasure destroyed a lost assignment that increments had followed](erased-assignment-before-increments.md)
 - [VACUUM fills a small disk while another table has expired rows](vacuum-needs-space-of-another-table.md)
 - [VACUUM returned with a warning on a saturated core](vacuum-on-a-saturated-core.md)
+- [Open: a repeated join waits for a hung disk](slope-file-on-a-hung-disk.md)
