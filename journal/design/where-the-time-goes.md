@@ -91,3 +91,44 @@ I did not run the large groupings, the stores or a rebuild on these machines.
 ## Third run: after the work on speed
 
 Thirty machines cannot show whether the histories of changed prices, the shared executions and the early hedges hold with ten times the fan-out, the writes and the origins of a cut. This run asks that, and where the time goes now.
+
+Commit 7d7b4d54 ran once, for about 325 core-hours. Unlike in the second run, **a fifth of the price changes were of unpopular items**, and the host took 12 to 18% of the machines' time instead of 2 to 8%.
+The first queries ran half a minute after the load, without writes. No answer was checked, because the drivers did not finish.
+
+| phase | limit | half | 90% | last | computing | sending | other | stolen | disk | idle | why the last were last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| generating and loading | 190 s | 487 s | 566 s | 934 s | 22% | 10% | 29% | 10% | 1% | 28% | The last two lost 44 and 48% to the host. |
+| first execution, which also builds the partial aggregates | 0.9 s | 10.2 s | 11.3 s | 27.1 s | 35% | 3% | 22% | 13% | 1% | 26% | In the tail, the mean machine was half idle, and the two busiest lost 51 and 65% to the host. |
+| second execution | 0.03 s | 0.09 s | 0.10 s | 1.05 s | | | | | | | One task ran for 0.8 s. |
+| the next six, without writes: their median | 0.03 s | 0.07 s | 0.11 s | 0.35 s | 60% | 2% | 19% | 12% | 0.4% | 6% | The background builds of slopes and standbys had started. The median task ran for 4 ms. |
+
+The first execution took 33 ns of CPU a row, and shipped 20 GB. So the second execution is 20 times faster than before, and the first is as slow.
+
+### The cluster collapsed under writes
+
+| period after the analysts began, at 1.5 queries a second | computing | sending | other | stolen | disk | idle | queries |
+| --- | --: | --: | --: | --: | --: | --: | --- |
+| 0 to 60 s | 45% | 10% | 24% | 12% | 1% | 8% | 21 of the first 24 ended, most in 0.6 to 3 s and two in over 40 s. **None that was due after 15 s succeeded.** |
+| 60 to 200 s | 35% | 11% | 23% | 12% | 1% | 17% | They timed out, and a few failed with `58R01`. |
+| 465 to 515 s, two minutes after the analysts and half a minute after the last write was due | 8% | 40% | 31% | 18% | 0% | 3% | A single query still timed out after 10 s. |
+
+Between the last two periods, the schedule went on to 5 and 30 queries a second, and killed and paused one node each. I stopped the analysts then, so the phases of the slow node, the region cut and 300 queries a second had no queries.
+The stores' drivers had not ended when I gave the machines back.
+
+There were two stages. **Neither cause is established, and I do not know whether release 0.3.0 survives this workload.**
+
+1. **Queries wait for busy machines.** At 175 s, no node lagged by 10 s or lacked 500 commits, and the histories had answered 131,319 requests against 1,384 at the owners. But a node had 59 running queries,
+   and 83 machines were under 5% idle over the first 200 s. They wrote 17 MiB/s, presumably slopes. The first execution builds no slopes if the dimension has had no update for an hour, so until the background build ends,
+   each changed price needs a search of the sales. A task waits for the slowest machine, and the standbys are building too.
+2. **The network threads saturate, and stay so.** Later, the replication lag rose to over 500 s in all regions, and 273 machines were under 5% idle without any analyst. Each sent 8.7 MiB/s. The nodes that I read had 2,600 to 5,700
+   requests at the `owners`, and under 700 from the history. `VersionVector::covers` and allocations led the profiles of the transfer threads. My guess is that a label below the history's floor makes each node's
+   [background round](changes-ahead-of-queries.md) call all owners, ten times a second, which keeps the labels old. That would be a regression.
+
+The next steps are to age the labels on a local cluster of 39 or more nodes and count the calls, to build the slopes before the analysts need them, and to run both builds on 300 machines with both kinds of price change.
+
+### What stands in the way now
+
+- **The collapse above.** No warm latency under writes was measured at this size.
+- **The first execution is at 30 times its limit.** Its tail is 58% of its time, and is the host's slowest machines. A repeated task on a cold standby cannot overtake them.
+- **A repeated query waits for its slowest task,** at 12 times its limit. [Thirty machines](speed-on-thirty-machines.md) show that the early hedges do not remove machines that are always slow.
+- The dashboard mix, 1,000 queries a second and a restart with saved partial aggregates were not run on separate machines.
