@@ -112,7 +112,7 @@ The first execution took 33 ns of CPU a row, and shipped 20 GB. So the second ex
 | 60 to 200 s | 35% | 11% | 23% | 12% | 1% | 17% | They timed out, and a few failed with `58R01`. |
 | 465 to 515 s, two minutes after the analysts and half a minute after the last write was due | 8% | 40% | 31% | 18% | 0% | 3% | A single query still timed out after 10 s. |
 
-Between the last two periods, the schedule went on to 5 and 30 queries a second, and killed and paused one node each. I stopped the analysts then, so the phases of the slow node, the region cut and 300 queries a second had no queries.
+Between the last two periods, the schedule went on to 5 and 30 queries a second, and killed, paused and slowed one node each. I stopped the analysts then, and omitted the region cut and the phase of 300 queries a second.
 The stores' drivers had not ended when I gave the machines back.
 
 There were two stages. **Neither cause is established, and I do not know whether release 0.3.0 survives this workload.**
