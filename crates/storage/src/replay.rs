@@ -325,7 +325,7 @@ impl KeyState {
         let may_insert = match action {
             Action::Insert | Action::BulkInsert | Action::InsertNew => true,
             Action::InsertIfAbsent | Action::Upsert(..) => {
-                self.inserter.is_some_and(|inserter| !commit.has_seen(inserter))
+                self.inserter.is_some_and(|inserter| !self.has_seen_commit(commit, inserter))
             }
             _ => false,
         };

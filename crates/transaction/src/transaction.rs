@@ -115,6 +115,11 @@ impl Transaction {
 }
 
 impl PendingCommit {
+    /// Returns the tables of [`Transaction::record_missing_row`].
+    pub fn list_checked_tables(&self) -> Vec<TableId> {
+        self.checked_inserts.0.iter().copied().collect()
+    }
+
     /// Moves the mutations into the request of the session with `read_set`, `client` and `token`. That
     /// names the cuts against which storage judges them for conflicts. [`Self::record_result`] must follow.
     pub async fn build_request(

@@ -6,6 +6,8 @@
 mod edit;
 mod statements;
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use rumordb_catalog::ColumnSpecification;
 use rumordb_sql::{format_value, parse_text};
@@ -37,10 +39,14 @@ pub struct Transaction {
     /// What its edits have seen.
     #[serde(skip)]
     pub read_position: ReadPosition,
-    /// The `TimeZone` in which its rows have passed `CHECK` constraints, if any. In both formats it can follow
-    /// all other fields, where a gateway that does not know it ignores it.
+    /// The `TimeZone` in which its rows have passed `CHECK` constraints, if any. In both formats it and
+    /// `checked_tables` can follow all other fields, where a gateway that does not know them ignores them.
     #[serde(skip)]
     pub time_zone: Option<String>,
+    /// The names of the tables in which it has found a row to be missing, and into which it inserts. See
+    /// [`rumordb_types::conflict_rule::CheckedInserts`].
+    #[serde(skip)]
+    pub checked_tables: BTreeSet<String>,
 }
 
 /// The state of the local copy that a transaction has read.
@@ -184,6 +190,16 @@ impl Transaction {
         self.check_size()
     }
 
+    /// Records that the transaction has found a row of `table` to be missing. Call it after all writes are added.
+    pub fn record_missing_row(&mut self, table: &PublishedTable) {
+        let is_insert =
+            |write: &Write| write.kind.has_row() && write.target.table_name == table.name;
+        // Rows with a generated key are never equal.
+        if table.check_is_editable().is_ok() && self.writes.iter().any(is_insert) {
+            self.checked_tables.insert(table.name.clone());
+        }
+    }
+
     /// Returns whether the transaction has a write other than an insert.
     pub fn has_edits(&self) -> bool {
         self.writes.iter().any(|write| write.kind != WriteKind::Insert)
@@ -196,7 +212,10 @@ impl Transaction {
             true => encode_value(&(EDIT_FORMAT, self, kinds.collect_vec(), &self.read_position)),
             false => encode_value(&(INSERT_FORMAT, self)),
         };
-        payload.extend(self.time_zone.iter().flat_map(encode_value));
+        if self.time_zone.is_some() || !self.checked_tables.is_empty() {
+            let time_zone = self.time_zone.as_deref().unwrap_or_default();
+            payload.extend(encode_value(&(time_zone, &self.checked_tables)));
+        }
         let entry = append_checksum(payload);
         check_size(entry.len()).map(|()| entry)
     }
@@ -212,7 +231,8 @@ impl Transaction {
         };
         let (mut transaction, mut rest): (Self, _) =
             transaction.map_err(|error| build_error(&error.to_string()))?;
-        transaction.time_zone = take_value(&mut rest);
+        transaction.time_zone = take_value(&mut rest).filter(|zone: &String| !zone.is_empty());
+        transaction.checked_tables = take_value(&mut rest).unwrap_or_default();
         match transaction.writes.iter().all(Write::has_valid_rows)
             && transaction.read_position.earlier_boots.len() <= MAX_EARLIER_BOOT_COUNT
         {
@@ -231,7 +251,7 @@ impl Transaction {
         for (write, kind) in writes.iter_mut().zip(kinds) {
             (write.kind, write.key_columns) = kind;
         }
-        Self { writes, read_position, time_zone: None }
+        Self { writes, read_position, ..Self::default() }
     }
 
     /// Returns the last write, which is a new one unless it has `table` and `kind`.
@@ -520,6 +540,16 @@ mod tests {
              ON CONFLICT (id) DO UPDATE SET \"Note\" = NULL;\n\
              DELETE FROM sales WHERE id = '1';\n"
         );
+    }
+
+    #[test]
+    fn checked_tables_need_no_time_zone() {
+        let mut transaction = build_transaction();
+        let plain_entry = transaction.encode_entry().unwrap();
+        transaction.checked_tables.insert("sales".into());
+        let entry = transaction.encode_entry().unwrap();
+        assert!(entry.starts_with(verify_checksum(&plain_entry).unwrap()));
+        assert_eq!(Transaction::decode_entry(&entry).unwrap(), transaction);
     }
 
     #[test]

@@ -2,16 +2,17 @@
 //!
 //! A commit has one read cut, and its operations count as having seen each other. So an entry starts a new
 //! commit if it has read another cut, or overwrites a write of the same commit that it has not seen.
-//! The checks of a commit also have one time zone.
+//! The checks of a commit also have one time zone, and either all or none of its inserts into a table are *checked*,
+//! which means that their transactions have found a row of that table to be missing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use rumordb_sql::format_value;
 use rumordb_store::message::BootId;
-use rumordb_store::transaction::{Transaction, WriteKind, WriteTarget};
+use rumordb_store::transaction::{Transaction, Write, WriteKind, WriteTarget};
 use rumordb_types::encoding::hash_to_integer;
 use rumordb_types::{ColumnType, UpsertBranch, Value};
 
@@ -43,6 +44,15 @@ struct WrittenKeys<'a> {
     sequences: HashMap<u64, u64>,
 }
 
+/// The inserts and upserts of a group.
+#[derive(Default)]
+struct InsertedRows<'a> {
+    /// By table name: the target of the last insert, and whether the inserts are checked.
+    tables: HashMap<&'a str, (&'a WriteTarget, bool)>,
+    /// The hashes of the checked rows.
+    checked_rows: HashSet<u64>,
+}
+
 impl CommitGroup {
     /// Removes and returns the second half of the entries, which must be at least two.
     pub fn split_off_half(&mut self) -> Self {
@@ -70,6 +80,7 @@ pub(super) fn group_entries(entries: Vec<(u64, Bytes)>) -> Vec<CommitGroup> {
     let edits = writes.filter(|write| write.kind != WriteKind::Insert);
     let key_columns = edits.map(|write| (&write.target, &write.key_columns[..])).collect();
     let mut written_keys = WrittenKeys { key_columns, ..WrittenKeys::default() };
+    let mut inserted_rows = InsertedRows::default();
     let (mut groups, mut group) = (Vec::new(), CommitGroup::default());
     for ((sequence, entry), transaction) in entries.into_iter().zip(&transactions) {
         match transaction {
@@ -77,12 +88,15 @@ pub(super) fn group_entries(entries: Vec<(u64, Bytes)>) -> Vec<CommitGroup> {
                 let Transaction { read_position, time_zone, .. } = &**transaction;
                 let read_cut = transaction.has_edits().then(|| read_position.cut.clone());
                 if written_keys.has_unseen_overwrite(transaction)
+                    || inserted_rows.excludes_transaction(transaction)
                     || are_different(&group.read_cut, &read_cut)
                     || are_different(&group.time_zone, time_zone)
                 {
                     groups.push(std::mem::take(&mut group));
                     written_keys.sequences.clear();
+                    inserted_rows = InsertedRows::default();
                 }
+                inserted_rows.add_transaction(transaction);
                 written_keys.add_transaction(sequence, transaction);
                 if read_cut.is_some() {
                     group.read_cut = read_cut;
@@ -133,6 +147,41 @@ impl WrittenKeys<'_> {
                     .any(|row| is_unseen(hash_key(&write.target, &write.key_columns, &row.values)))
         })
     }
+}
+
+impl<'a> InsertedRows<'a> {
+    fn add_transaction(&mut self, transaction: &'a Transaction) {
+        for (write, is_checked) in iter_inserts(transaction) {
+            self.tables.insert(&write.target.table_name, (&write.target, is_checked));
+            if is_checked {
+                self.checked_rows.extend(iter_row_hashes(write));
+            }
+        }
+    }
+
+    /// Returns whether `transaction` needs another commit. Equal rows of one commit are no conflict.
+    fn excludes_transaction(&self, transaction: &Transaction) -> bool {
+        iter_inserts(transaction).any(|(write, is_checked)| {
+            match self.tables.get(&*write.target.table_name) {
+                None => false,
+                Some(&(target, true)) if is_checked => {
+                    *target != write.target
+                        || iter_row_hashes(write).any(|hash| self.checked_rows.contains(&hash))
+                }
+                Some(&(_, is_group_checked)) => is_group_checked != is_checked,
+            }
+        })
+    }
+}
+
+/// Iterates over the inserts and upserts of `transaction`, each with whether it is checked.
+fn iter_inserts(transaction: &Transaction) -> impl Iterator<Item = (&Write, bool)> {
+    let writes = transaction.writes.iter().filter(|write| write.kind.has_row());
+    writes.map(|write| (write, transaction.checked_tables.contains(&write.target.table_name)))
+}
+
+fn iter_row_hashes(write: &Write) -> impl Iterator<Item = u64> {
+    write.iter_rows().map(|row| hash_to_integer(&(&write.target.table_name, row.values)))
 }
 
 fn hash_key(target: &WriteTarget, key_columns: &[usize], values: &[Option<&str>]) -> u64 {

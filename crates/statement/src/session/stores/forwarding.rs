@@ -441,6 +441,8 @@ impl Forwarder {
         let rejected: HashSet<_> = rejected.map(|rejection| rejection.sequence).collect();
         let sequences = group.entries.iter().map(|(sequence, _)| *sequence);
         let applied_sequences = sequences.filter(|sequence| !rejected.contains(sequence)).collect();
+        let checked_tables: HashSet<_> =
+            group.entries.iter().flat_map(|(_, transaction)| &transaction.checked_tables).collect();
         for (index, TableWrites { batches, mut operations }) in tables {
             let (table, node) = (&publication.sources[index], &self.session.node);
             let (schema, layout) =
@@ -465,6 +467,9 @@ impl Forwarder {
             target.last_rename.take_if(|_| publication.is_renamed(index));
             self.session.check_write_target(&target).await?;
             self.session.buffer_writes(table, body)?;
+            if checked_tables.contains(&publication.tables[index].name) {
+                self.session.transaction.record_missing_row(table.schema.id);
+            }
         }
         let rejections = rejections.into_iter().chain(group.rejections.clone()).map(|rejection| {
             Operation::InsertIfAbsent { row: self.build_rejection_row(receipt.boot_id, rejection) }

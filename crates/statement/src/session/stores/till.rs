@@ -6,7 +6,7 @@ use rumordb_catalog::CatalogTable;
 use rumordb_store::message::PublishedTable;
 use rumordb_store::transaction::{MAX_TRANSACTION_BYTES, Transaction};
 use rumordb_store::{LOCAL_SCHEMA, Store};
-use rumordb_transaction::{measure_operations, visit_block};
+use rumordb_transaction::{PendingCommit, measure_operations, visit_block};
 use rumordb_types::provenance::Action;
 use rumordb_types::{
     Assignment, Mutation, MutationBody, Operation, SqlError, SqlResult, TableSchema, Value,
@@ -169,18 +169,19 @@ impl Session {
         }
     }
 
-    /// Appends `mutations` to the outbox of `store`, and returns once they are durable.
+    /// Appends the mutations of `commit` to the outbox of `store`, and returns once they are durable.
     pub(in crate::session) async fn commit_at_store(
         &mut self,
         store: Arc<Store>,
-        mutations: Vec<Mutation>,
+        commit: &mut PendingCommit,
         StoreScope { snapshot, time_zone, .. }: StoreScope,
     ) -> SqlResult<()> {
+        let mutations = std::mem::take(&mut commit.mutations);
         let (read_position, mutations) = match snapshot {
             Some(snapshot) => snapshot.resolve_read_position(mutations).await?,
             None => (Default::default(), mutations),
         };
-        let transaction = Transaction { writes: Vec::new(), read_position, time_zone };
+        let transaction = Transaction { read_position, time_zone, ..Transaction::default() };
         let measure_mutation = |mutation: &Mutation| match &mutation.body {
             MutationBody::Operations(operations) => measure_operations(operations),
             MutationBody::Blocks(_) => MAX_TRANSACTION_BYTES,
@@ -188,7 +189,10 @@ impl Session {
         let (shared_store, byte_count) =
             (store.clone(), mutations.iter().map(measure_mutation).sum());
         let convert = move || add_mutations(&shared_store, transaction, mutations);
-        let transaction = self.node.run_conversion(byte_count, convert).await?;
+        let mut transaction = self.node.run_conversion(byte_count, convert).await?;
+        for id in commit.list_checked_tables() {
+            store.find_published_table(id).inspect(|table| transaction.record_missing_row(table));
+        }
         store.commit_transaction(transaction).await
     }
 
