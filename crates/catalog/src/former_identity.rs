@@ -5,13 +5,15 @@
 
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use rumordb_types::encoding::hash_to_integer;
 use rumordb_types::{ColumnId, Metadata, MetadataField, MetadataTag, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::alteration::Alteration;
 use super::entry::Entry;
-use super::{Catalog, CatalogChange, CatalogTable};
+use super::names::get_base_name;
+use super::{Catalog, CatalogChange, CatalogDump, CatalogTable, TableDefinition};
 
 /// The name and the id of each column of a table at one time.
 pub(super) type NamedColumns = Arc<[(String, ColumnId)]>;
@@ -24,8 +26,34 @@ pub struct FormerIdentity {
     /// Each column id, with its index in the restored definition if that is certain.
     columns: Vec<(ColumnId, Option<usize>)>,
     dropped_columns: Vec<ColumnId>,
-    /// The column names with which the table has taken its name, each with its index in the restored definition.
-    takeover_columns: Vec<(String, usize)>,
+    /// The column names with which the table was created, each with its index in the restored definition.
+    #[serde(alias = "takeover_columns")]
+    first_columns: Vec<(String, usize)>,
+    /// The same for each full name that the table has taken.
+    #[serde(default)]
+    takeovers: Vec<(String, Vec<(String, usize)>)>,
+    #[serde(default)]
+    listings: Vec<InheritedListing>,
+}
+
+/// What a publication has stored of a table.
+pub struct Listing {
+    /// The full name.
+    pub name: String,
+    /// The privilege id.
+    pub table_id: TableId,
+    /// The columns of the filter.
+    pub column_ids: Vec<ColumnId>,
+}
+
+/// A [`Listing`] that can stand for a restored table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct InheritedListing {
+    listed_table: (TableId, String),
+    /// The index of the table in [`Catalog::list_name_heirs`].
+    heir_index: usize,
+    /// The results of [`Catalog::find_last_column_name`].
+    column_names: Vec<(ColumnId, String)>,
 }
 
 impl MetadataField for FormerIdentity {
@@ -65,37 +93,83 @@ impl Catalog {
         (privilege_id, table_name): (TableId, &str),
         id: ColumnId,
     ) -> Option<String> {
+        let listed_table = (privilege_id, table_name.to_owned());
         let mut restored = self.former_identities.iter();
         let restored =
             restored.find(|(_, known)| known.columns.iter().any(|column| column.0 == id));
         let privilege_id = restored.map_or(privilege_id, |(restored_id, _)| *restored_id);
         let replaced =
             self.former_names.replaced_tables.get(&(privilege_id, table_name.to_owned())).cloned();
+        let listings = self.former_identities.values().flat_map(|known| &known.listings);
+        let listings = listings.filter(|listing| listing.listed_table == listed_table);
+        let mut stored_names = listings.flat_map(|listing| &listing.column_names);
+        if replaced.is_none()
+            && let Some((_, name)) = stored_names.find(|(other, _)| *other == id)
+        {
+            return Some(name.clone());
+        }
         let table = replaced.or_else(|| self.resolve_last_copy(privilege_id).map(Arc::new))?;
         let index = table.schema.find_column_by_id(self.trace_column(&table, id)?)?;
         Some(table.schema.columns[index].name.clone())
     }
 
-    /// Returns the index of the column of `table` that stands for the column `name` of a table whose name it has
-    /// taken. That is the column which had `name` then, or else the one that has it now.
-    pub fn match_column_name(&self, table: &CatalogTable, name: &str) -> Option<usize> {
+    /// Returns the index of the column of `table` that stands for the column `name` of a table whose full name it has
+    /// taken, which is the first of `table_names` that it has had. That is the column which had `name` then, or else
+    /// the one that has it now.
+    pub fn match_column_name(
+        &self,
+        table: &CatalogTable,
+        table_names: &[&str],
+        name: &str,
+    ) -> Option<usize> {
+        let takeovers = self.list_takeovers(table);
+        let find_takeover = |table_name: &&str| {
+            let mut others = takeovers.iter();
+            let is_moved =
+                |(other, _): &(&String, _)| get_base_name(other) == get_base_name(table_name);
+            takeovers.get(*table_name).or_else(|| Some(others.find(is_moved)?.1)).cloned()
+        };
         let find_first_holder = || {
-            let columns = self.list_takeover_columns(table);
+            let columns = table_names.iter().find_map(find_takeover);
+            let columns = columns.unwrap_or_else(|| self.list_first_columns(table));
             let (_, id) = columns.iter().find(|(former_name, _)| former_name == name)?;
             table.schema.find_column_by_id(self.trace_column(table, *id)?)
         };
         find_first_holder().or_else(|| table.schema.find_column_by_name(name))
     }
 
-    /// Returns the columns that `table` had when it took another table's name, or else at its creation.
-    fn list_takeover_columns(&self, table: &CatalogTable) -> NamedColumns {
+    /// Returns the columns with which `table` was created or has taken another table's name, by that name.
+    fn list_takeovers(&self, table: &CatalogTable) -> OrdMap<String, NamedColumns> {
         let id = table.privilege_id;
-        self.takeover_columns.get(&id).cloned().unwrap_or_else(|| {
-            let definition =
-                self.creations.get(&id).and_then(|creation| creation.entry.get_definition());
-            let columns = definition.into_iter().flat_map(|(definition, _)| &definition.columns);
-            columns.map(|column| (column.name.clone(), column.derive_id(id))).collect()
-        })
+        let mut takeovers = self.takeover_columns.get(&id).cloned().unwrap_or_default();
+        if !self.former_identities.contains_key(&id)
+            && let Some(definition) = self.find_first_definition(id)
+        {
+            takeovers.entry(definition.name.clone()).or_insert(self.list_first_columns(table));
+        }
+        takeovers
+    }
+
+    /// Returns the columns with which `table` was created, in the cluster of its backup if it is restored.
+    fn list_first_columns(&self, table: &CatalogTable) -> NamedColumns {
+        let id = table.privilege_id;
+        if let Some(identity) = self.former_identities.get(&id) {
+            return self.identify_restored_columns(id, &identity.first_columns);
+        }
+        let columns = self.find_first_definition(id).into_iter().flat_map(|first| &first.columns);
+        columns.map(|column| (column.name.clone(), column.derive_id(id))).collect()
+    }
+
+    /// Replaces the indices of `columns` by their ids in the restored table with the privilege id `id`.
+    fn identify_restored_columns(&self, id: TableId, columns: &[(String, usize)]) -> NamedColumns {
+        let find_id = |(name, index): &(String, usize)| {
+            Some((name.clone(), self.find_first_definition(id)?.columns.get(*index)?.derive_id(id)))
+        };
+        columns.iter().filter_map(find_id).collect()
+    }
+
+    fn find_first_definition(&self, privilege_id: TableId) -> Option<&TableDefinition> {
+        Some(self.creations.get(&privilege_id)?.entry.get_definition()?.0)
     }
 
     /// Returns the identity that a backup stores of `table`, for which `names` stand.
@@ -120,9 +194,60 @@ impl Catalog {
         let find_index = |(name, id): &(String, ColumnId)| {
             Some((name.clone(), schema.find_column_by_id(self.trace_column(table, *id)?)?))
         };
-        let takeover_columns =
-            self.list_takeover_columns(table).iter().filter_map(find_index).collect();
-        FormerIdentity { names, columns, dropped_columns, takeover_columns }
+        let list_indices = |columns: NamedColumns| columns.iter().filter_map(find_index).collect();
+        let first_columns = list_indices(self.list_first_columns(table));
+        let takeovers = self.list_takeovers(table).into_iter();
+        let takeovers = takeovers.map(|(name, columns)| (name, list_indices(columns))).collect();
+        FormerIdentity {
+            names,
+            columns,
+            dropped_columns,
+            first_columns,
+            takeovers,
+            listings: vec![],
+        }
+    }
+
+    /// Records in `dump`, which is of this catalog, the tables that `listing` can stand for.
+    pub fn add_listing_to_dump(&self, dump: &mut CatalogDump, listing: &Listing) {
+        let Listing { name, table_id, column_ids } = listing;
+        let (mut heirs, holder) = (self.list_name_heirs(name, *table_id), self.find_table(name));
+        heirs.extend(holder.filter(|_| heirs.is_empty()));
+        let last_holder = self.find_last_name_holder(name);
+        let last_holder =
+            last_holder.and_then(|last| self.find_relation_by_privilege_id(last.privilege_id));
+        // A listing without heirs would fall back to the last table that had the name.
+        for identity in dump.tables.iter_mut().filter_map(|table| table.former_identity.as_mut()) {
+            if heirs.is_empty()
+                && identity.listings.iter().all(|other| other.listed_table.1 != *name)
+            {
+                identity.names.retain(|former_name| former_name != name);
+            }
+        }
+        // The next table that takes the name must find its predecessor.
+        let predecessor = holder.or(last_holder).or(heirs.last().copied());
+        let find_name = |&id| Some((id, self.find_last_column_name((*table_id, name), id)?));
+        for (heir_index, heir) in heirs.iter().enumerate() {
+            let table = dump.tables.iter_mut().find(|table| table.definition.name == heir.name);
+            let Some(identity) = table.and_then(|table| table.former_identity.as_mut()) else {
+                continue;
+            };
+            let replaced_ids =
+                column_ids.iter().filter(|&&id| self.trace_column(heir, id).is_none());
+            let inherited = InheritedListing {
+                listed_table: (*table_id, name.clone()),
+                heir_index,
+                column_names: replaced_ids.filter_map(find_name).collect(),
+            };
+            if !identity.listings.contains(&inherited) {
+                identity.listings.push(inherited);
+            }
+            if predecessor.is_some_and(|table| table.name == heir.name)
+                && !identity.names.contains(name)
+            {
+                identity.names.push(name.clone());
+            }
+        }
     }
 
     /// Returns the change that gives `identity` to `table`, which the same transaction has created.
@@ -143,11 +268,10 @@ impl Catalog {
         table: &CatalogTable,
     ) -> impl Iterator<Item = (ColumnId, Option<ColumnId>)> {
         let id = table.privilege_id;
-        let definition =
-            self.creations.get(&id).and_then(|creation| creation.entry.get_definition());
+        let definition = self.find_first_definition(id);
         let columns = self.former_identities.get(&id).into_iter().flat_map(|known| &known.columns);
         columns.map(move |&(former, index)| {
-            (former, index.and_then(|index| Some(definition?.0.columns.get(index)?.derive_id(id))))
+            (former, index.and_then(|index| Some(definition?.columns.get(index)?.derive_id(id))))
         })
     }
 
@@ -162,12 +286,17 @@ impl Catalog {
                 if renames.into_iter().flatten().all(|rename| rename.id != change_id) {
                     let lineage_id = self.find_lineage_id(table);
                     if let Some(claim) = self.names.find_last_claim(&name)
-                        && self.find_lineage_id(claim.object) != lineage_id
+                        && let replaced_id = self.find_lineage_id(claim.object)
+                        && replaced_id != lineage_id
                         && let Some(renamed) = self.resolve_created_table(table)
                     {
                         let columns = renamed.schema.columns.iter();
                         let columns = columns.map(|column| (column.name.clone(), column.id));
-                        self.takeover_columns.insert(lineage_id, columns.collect());
+                        let columns: NamedColumns = columns.collect();
+                        // A successor also inherits the former names.
+                        let names = self.list_former_names(replaced_id).cloned().chain([name]);
+                        let takeovers = Vec::from_iter(names.map(|name| (name, columns.clone())));
+                        self.takeover_columns.entry(lineage_id).or_default().extend(takeovers);
                     }
                 }
             }
@@ -175,14 +304,15 @@ impl Catalog {
                 if let Some(identity) = metadata.get_field::<FormerIdentity>()
                     && let Some(name) = self.find_table_name(table)
                 {
-                    if let Some(restored) = self.resolve_created_table(table) {
-                        let find_id = |(name, index): &(String, usize)| {
-                            Some((name.clone(), restored.schema.columns.get(*index)?.id))
-                        };
-                        let columns = identity.takeover_columns.iter().filter_map(find_id);
-                        self.takeover_columns.insert(table, columns.collect());
-                    }
+                    let takeovers = identity.takeovers.iter().map(|(name, columns)| {
+                        (name.clone(), self.identify_restored_columns(table, columns))
+                    });
+                    let takeovers = takeovers.collect();
+                    self.takeover_columns.insert(table, takeovers);
                     let lineage_id = self.find_lineage_id(table);
+                    for InheritedListing { listed_table, heir_index, .. } in &identity.listings {
+                        self.restore_heir(listed_table.clone(), *heir_index, lineage_id);
+                    }
                     let names = identity.names.iter().filter(|former| **former != name);
                     self.restore_former_names(names.cloned(), lineage_id);
                     self.former_identities.insert(table, identity.into());

@@ -8,7 +8,7 @@
 //!
 //! Only the names before and after a commit count, and the columns after it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -27,6 +27,9 @@ pub(super) struct FormerNames {
     handovers: OrdMap<(TableId, String), Handover>,
     /// By table and former name, each renamed table as it was when the name ceased to stand for it.
     pub replaced_tables: OrdMap<(TableId, String), Arc<CatalogTable>>,
+    /// By the id and the name that a publication has listed in the cluster of a backup, the restored tables of
+    /// [`Catalog::list_name_heirs`] by their index.
+    restored_heirs: OrdMap<(TableId, String), OrdMap<usize, TableId>>,
 }
 
 /// The transfer of a name to a related table: within one commit, or to one with nested columns.
@@ -58,31 +61,40 @@ impl Catalog {
         if let Some(table) = self.find_table(name).filter(|_| last_holder.is_none()) {
             return Some(table);
         }
-        // A restore has given the listed table another id.
-        if self.list_claimant_ids(name).all(|id| id != listed_id) {
-            return last_holder;
-        }
-        let (mut id, mut table) = (listed_id, self.find_relation_by_privilege_id(listed_id));
-        while let Some(handover) = self.former_names.handovers.get(&(id, name.to_owned())) {
-            id = handover.successor_id;
-            table =
-                self.find_relation_by_privilege_id(id).or(table.filter(|_| !handover.is_atomic));
-        }
-        table
+        self.list_name_heirs(name, listed_id).pop()
     }
 
-    /// Iterates over the tables that [`Self::follow_table_name`] can return for `name`.
-    pub fn list_name_holders(&self, name: &str) -> impl Iterator<Item = &Arc<CatalogTable>> {
-        let mut ids = HashSet::new();
-        for mut id in self.list_claimant_ids(name) {
-            while ids.insert(id)
-                && let Some(handover) = self.former_names.handovers.get(&(id, name.to_owned()))
-            {
-                id = handover.successor_id;
-            }
+    /// Returns the existing tables that `name` can stand for in that publication while no table has it. Each
+    /// takes precedence over the earlier ones until it is dropped.
+    pub(super) fn list_name_heirs(
+        &self,
+        name: &str,
+        listed_id: TableId,
+    ) -> Vec<&Arc<CatalogTable>> {
+        let FormerNames { table_ids, handovers, restored_heirs, .. } = &self.former_names;
+        let mut ids = match restored_heirs.get(&(listed_id, name.to_owned())) {
+            Some(ids) => ids.values().copied().collect(),
+            None if self.list_claimant_ids(name).contains(&listed_id) => vec![listed_id],
+            // The backup lacks the listed table, or is of an earlier release.
+            None => Vec::from_iter(table_ids.get(name).copied()),
+        };
+        while let Some(handover) = ids.last().and_then(|&id| handovers.get(&(id, name.to_owned())))
+        {
+            ids.retain(|_| !handover.is_atomic);
+            ids.push(handover.successor_id);
         }
-        ids.extend(self.former_names.table_ids.get(name));
-        ids.into_iter().filter_map(|id| self.find_relation_by_privilege_id(id))
+        ids.into_iter().filter_map(|id| self.find_relation_by_privilege_id(id)).collect()
+    }
+
+    /// Returns the last table that had the vacated full name `name`, or its successor, also if that is dropped.
+    pub fn find_last_name_holder(&self, name: &str) -> Option<CatalogTable> {
+        self.resolve_last_copy(*self.former_names.table_ids.get(name)?)
+    }
+
+    /// Iterates over the former names that have stood for the table with the privilege id `id` before the commit.
+    pub(super) fn list_former_names(&self, id: TableId) -> impl Iterator<Item = &String> {
+        let table_ids = self.commit_start.former_names.table_ids.iter();
+        table_ids.filter(move |(_, former_id)| **former_id == id).map(|(name, _)| name)
     }
 
     /// Iterates over the privilege ids of the tables that have claimed `name`.
@@ -102,6 +114,17 @@ impl Catalog {
         id: TableId,
     ) {
         self.commit_start.former_names.table_ids.extend(names.map(|name| (name, id)));
+    }
+
+    /// Makes the restored table with the privilege id `id` the heir with `index` of `listed_table`.
+    pub(super) fn restore_heir(
+        &mut self,
+        listed_table: (TableId, String),
+        index: usize,
+        id: TableId,
+    ) {
+        let heirs = self.commit_start.former_names.restored_heirs.entry(listed_table);
+        heirs.or_default().insert(index, id);
     }
 
     /// Records the name that `table` had before `commit`. Call it before each entry of `table` is applied.
@@ -163,8 +186,7 @@ impl Catalog {
         let handover = Some(Handover { successor_id: holder_id, is_atomic: true });
         self.record_replaced_table(id, name, handover);
         if self.are_columns_nested(id, holder_id) {
-            let table_ids = self.commit_start.former_names.table_ids.clone();
-            for (former_name, _) in table_ids.iter().filter(|(_, former_id)| **former_id == id) {
+            for former_name in &self.list_former_names(id).cloned().collect_vec() {
                 self.record_replaced_table(id, former_name, handover);
                 self.former_names.handovers.remove(&(holder_id, former_name.clone()));
                 self.former_names.table_ids.insert(former_name.clone(), holder_id);

@@ -68,7 +68,7 @@ pub use dump::{
     TableDump,
 };
 pub use entry::{CatalogRecord, build_entry_mutation, build_entry_schema, parse_entry_row};
-pub use former_identity::FormerIdentity;
+pub use former_identity::{FormerIdentity, Listing};
 pub use generations::build_sweep;
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
@@ -113,8 +113,8 @@ pub struct Catalog {
     names: NameClaims<TableId>,
     former_names: former_names::FormerNames,
     commit_start: former_names::CommitStart,
-    /// By privilege id, the columns that a table had when it took another table's name.
-    takeover_columns: OrdMap<TableId, former_identity::NamedColumns>,
+    /// By privilege id and full name, the columns that a table had when it took that name from another.
+    takeover_columns: OrdMap<TableId, OrdMap<String, former_identity::NamedColumns>>,
     /// By the privilege id of a restored table.
     former_identities: OrdMap<TableId, Arc<FormerIdentity>>,
     alterations: OrdMap<TableId, Arc<TableAlterations>>,

@@ -151,7 +151,7 @@ pub(super) fn strip_conflict_suffix(name: &str) -> &str {
     name.rsplit_once(CONFLICT_INFIX).map_or(name, |(prefix, _)| prefix)
 }
 
-fn get_base_name(full_name: &str) -> &str {
+pub(super) fn get_base_name(full_name: &str) -> &str {
     let name = full_name.rsplit_once('.').map_or(full_name, |(_, name)| name);
     name.split_once(CONFLICT_INFIX).map_or(name, |(prefix, _)| prefix)
 }

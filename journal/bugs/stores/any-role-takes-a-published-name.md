@@ -9,8 +9,8 @@
 **Fix.** `CREATE TABLE`, `RENAME TO` and `SET SCHEMA` fail with `42501` if a publication lists the name, a rename has vacated it, and the role does not own the renamed table.
 Ignoring such a table in the catalog's replay was rejected. A rotation by two roles would silently send the sales to the archive, also for the DDL before an upgrade.
 
-**Cost.** Such a statement reads the publications if its role does not own the table that has vacated the name. A rotation by two roles needs the owner for both steps.
+The name of a dropped published table was still free for any role. It is now reserved for the owner of the last table that had it. A restored cluster does not know that owner, so it takes a superuser.
 
-**Open.** The name of a published table that was dropped is free for any role.
+**Cost.** In a cluster with stores, each such statement of an ordinary role reads the publications, because the catalog of a restored cluster does not show which names they list. A rotation by two roles needs the owner for both steps.
 
-**Tests.** `test_ordinary_role_does_not_replace_a_renamed_table` and `test_ordinary_role_rotates_its_published_table`.
+**Tests.** `test_ordinary_role_does_not_replace_a_renamed_table`, `test_ordinary_role_rotates_its_published_table` and `stores/test_dropped_table_names.py`.

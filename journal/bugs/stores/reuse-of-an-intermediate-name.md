@@ -23,10 +23,11 @@ There are no chains. A vacated name maps to the privilege id of the renamed tabl
 
 **Cost.** A rotation of a renamed table in separate commits leaves the publication on the archive, as in 465115b8, until `ALTER PUBLICATION`. The stores' writes to it are late for the rename, so its removal lists them as conflicts.
 
-## Open
+## A later fix
 
-A table keeps the columns of only its last takeover, so a rename to a dropped table's name can send a pending value to a newer column of that name. No fix was tried.
+A table kept the columns of only its last takeover, so a rename to a dropped table's name sent a pending value to a newer column of that name. It now keeps them for each name that it has taken,
+and for the former names of the table that it has replaced. A pending write uses those of the published name. Keeping only the first takeover was rejected on paper, because a table can pass through a reused temporary name before its swap.
 
 ## Tests
 
-`stores/test_reused_table_names.py`, and `stores/test_temporary_table_names.py`, whose expected failure is the open case.
+`stores/test_reused_table_names.py`, `stores/test_temporary_table_names.py` and `test_sale_reaches_its_column_after_a_rename_to_a_reused_name`.

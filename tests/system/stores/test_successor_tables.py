@@ -165,11 +165,6 @@ def test_published_name_stays_reserved_after_a_scratch_table(start_cluster, star
     assert getattr(capture_error(analyst, PASS_THROUGH_NAME[0]), "sqlstate", None) == "42501"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a backup stores only the last table that had a vacated name",
-)
 def test_restore_keeps_the_table_after_a_reuse_of_its_name(start_cluster, start_store, tmp_path):
     source, store, _, till = start_shop(start_cluster, start_store, memory_mib=256)
     store.set_links()
@@ -179,3 +174,42 @@ def test_restore_keeps_the_table_after_a_reuse_of_its_name(start_cluster, start_
     store.set_gateways(target)
     store.set_links(0)
     assert read_items(store, till) == ITEM_ROWS
+
+
+RESTORE = "restore"
+HISTORIES_WITH_RESTORES = {
+    "before_the_rename": ([RESTORE, RENAME_ITEMS, *PASS_THROUGH_NAME], ITEM_ROWS),
+    "within_the_reuse": (
+        [RENAME_ITEMS, PASS_THROUGH_NAME[0], RESTORE, *PASS_THROUGH_NAME[1:]],
+        ITEM_ROWS,
+    ),
+    "twice": ([RENAME_ITEMS, RESTORE, *PASS_THROUGH_NAME, RESTORE], ITEM_ROWS),
+    "within_a_scratch_copy": ([RENAME_ITEMS, SCRATCH_COPY[0], RESTORE, SCRATCH_COPY[1]], ITEM_ROWS),
+    "after_a_scratch_copy": (
+        [
+            RENAME_ITEMS,
+            *SCRATCH_COPY,
+            RESTORE,
+            SCRATCH_COPY[0],
+            "ALTER TABLE items RENAME TO prices",
+        ],
+        [],
+    ),
+    "after_a_drop": (["DROP TABLE items", *PASS_THROUGH_NAME, RESTORE], "42P01"),
+}
+
+
+@pytest.mark.parametrize("history", HISTORIES_WITH_RESTORES)
+def test_restore_does_not_change_the_published_table(start_cluster, start_store, tmp_path, history):
+    statements, expected = HISTORIES_WITH_RESTORES[history]
+    cluster, store, _, till = start_shop(start_cluster, start_store, memory_mib=256)
+    store.set_links()
+    for index, statement in enumerate(statements):
+        if statement == RESTORE:
+            source, cluster = cluster, start_cluster(1, memory_mib=256)
+            back_up_and_restore(source, cluster, tmp_path / f"backup{index}")
+        else:
+            cluster.run_statements(statement)
+    store.set_gateways(cluster)
+    store.set_links(0)
+    assert read_items(store, till) == expected

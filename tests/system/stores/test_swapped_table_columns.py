@@ -68,12 +68,46 @@ def test_filter_ignores_a_later_rename_in_the_archive(forward_sale, is_renamed):
     assert fetch_rows(office, REJECTIONS) == []
 
 
-RESTORED = pytest.param(
-    True, marks=pytest.mark.xfail(strict=True, reason="a backup lacks the dropped table's renames")
+RENAME_TO_REUSED_NAME = (
+    "CREATE TABLE sale_lines (id int PRIMARY KEY)",
+    "DROP TABLE sale_lines",
+    "ALTER TABLE {} RENAME TO sale_lines",
 )
+LIST_AGAIN = "ALTER PUBLICATION shop SET TABLE sale_lines WHERE (store_id = current_store())"
+SWAPS = {
+    "swap": ("sales", *CREATE_SUCCESSOR, *SWAP_TABLES),
+    "creation": (
+        "sales",
+        SWAP_TABLES[0],
+        "CREATE TABLE sales (LIKE archive INCLUDING ALL)",
+        "GRANT INSERT ON sales TO store_17",
+    ),
+    "swap_after_a_rename": (
+        "lines",
+        *CREATE_SUCCESSOR,
+        "ALTER TABLE successor RENAME quantity TO first_quantity",
+        "ALTER TABLE successor ADD COLUMN quantity int",
+        "ALTER TABLE sales RENAME TO lines",
+        "ALTER TABLE lines RENAME TO archive; ALTER TABLE successor RENAME TO lines",
+    ),
+}
 
 
-@pytest.mark.parametrize("is_restored", [RESTORED, False])
+@pytest.mark.parametrize("ending", ["none", "listed", "restored"])
+@pytest.mark.parametrize("swap", SWAPS)
+def test_sale_reaches_its_column_after_a_rename_to_a_reused_name(forward_sale, swap, ending):
+    table, *statements = SWAPS[swap]
+    _, office = forward_sale(
+        *statements,
+        *replace_quantity(table),
+        *(statement.format(table) for statement in RENAME_TO_REUSED_NAME),
+        *([] if ending == "none" else [LIST_AGAIN]),
+        is_restored=ending == "restored",
+    )
+    assert fetch_rows(office, "SELECT quantity, old_quantity FROM sale_lines") == [(None, 5)]
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
 def test_filter_keeps_its_renamed_column_in_a_restored_successor(forward_sale, is_restored):
     store, _ = forward_sale(
         "ALTER TABLE sales RENAME store_id TO shop_id",

@@ -65,11 +65,6 @@ def check_rename_after_a_swap(start_cluster, start_store, dropped_name):
     assert fetch_rows(office, "SELECT unit_count, quantity FROM sale_lines") == [(5, None)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a rename to the name of a dropped table replaces the columns recorded at the swap",
-)
 def test_sale_keeps_its_column_after_a_rename_to_a_reused_name(start_cluster, start_store):
     check_rename_after_a_swap(start_cluster, start_store, "sale_lines")
 

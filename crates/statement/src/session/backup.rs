@@ -17,13 +17,14 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::cut::ReadKind;
 use super::parquet_export::{FileChunks, ROW_GROUP_BYTES, encode_parquet, read_snapshot_batches};
+use super::stores::decode_listings;
 use super::{Outcome, RowSource, Rows, Session};
 use crate::node::{EXPORT_BYTES, Node};
 use crate::parser::{BackupCall, ExportSubject};
 use crate::plan::check::list_current_checks;
-use crate::plan::find_table;
+use crate::plan::{STORE_SCHEMA, find_table};
 use crate::system::{SystemTable, stream_local_conflicts};
-use crate::values::build_batch;
+use crate::values::{build_batch, read_rows};
 
 /// How long a replica waits for the commits of the cut.
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -113,6 +114,16 @@ fn open_export(
             let mut dump = catalog.build_dump();
             for table in dump.tables.iter_mut().map(|table| &mut table.definition) {
                 table.checks = list_current_checks(&*find_table(&catalog, &table.name)?)?;
+            }
+            if let Some(table) = catalog.find_relation_in(STORE_SCHEMA, "publications")
+                && table.view.is_none()
+            {
+                let snapshot = storage.read_snapshot(partition, &table.schema, cut)?;
+                for batch in read_snapshot_batches(table.schema.clone(), snapshot) {
+                    for listing in decode_listings(&read_rows(batch?.columns())?) {
+                        catalog.add_listing_to_dump(&mut dump, &listing);
+                    }
+                }
             }
             Ok(encode_json(&dump))
         }

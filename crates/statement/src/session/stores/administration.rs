@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::Expr;
 use itertools::Itertools;
 use rumordb_catalog::{
     CatalogTable, DatabasePrivilege, Permission, RelationName, RoleId, SchemaPrivilege,
+    TEMPORARY_SCHEMA_PREFIX,
 };
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
@@ -148,35 +149,36 @@ impl Session {
         Ok(())
     }
 
-    /// Fails if `name` stands for a renamed table in a publication, and the session's role does not own that
-    /// table. A table that takes `name` replaces it at the stores.
+    /// Fails if a publication lists `name`, and the session's role does not own the renamed or dropped table that
+    /// has had it. A table that takes `name` replaces that one at the stores.
     pub(in crate::session) async fn check_published_name(
         &mut self,
         name: &RelationName,
     ) -> SqlResult<()> {
         let catalog = self.snapshot.catalog.clone();
-        let is_protected = |session: &Self, table: &CatalogTable| {
-            table.sql_name != *name && session.require_ownership(table).is_err()
-        };
         if !self.has_store_tables()
-            || !catalog.list_name_holders(&name.to_string()).any(|table| is_protected(self, table))
+            || name.schema.starts_with(TEMPORARY_SCHEMA_PREFIX)
+            || self.require_superuser("").is_ok()
         {
             return Ok(());
         }
         for (publication, text) in self.list_publications_for_check().await? {
             let entries = PublicationEntry::decode_list(&text)?;
-            if let Some(entry) = entries.iter().find(|entry| entry.name == *name)
-                && let Some(table) = entry.find_source(&catalog)
-                && is_protected(self, table)
-            {
-                let message = format!(
-                    "must be owner of table {} to replace it under the name {name} in publication \"{publication}\"",
-                    table.name
-                );
-                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(
-                    "A superuser frees the name by listing the renamed table in ALTER PUBLICATION.",
-                ));
-            }
+            let Some(entry) = entries.iter().find(|entry| entry.name == *name) else { continue };
+            let is_owned = |table: &CatalogTable| self.require_ownership(table).is_ok();
+            let table = match entry.find_source(&catalog) {
+                Some(table) if table.sql_name == *name || is_owned(table) => continue,
+                Some(table) => format!("table {}", table.name),
+                None => match catalog.find_last_name_holder(&name.to_string()) {
+                    Some(table) if is_owned(&table) => continue,
+                    _ => "the dropped table".to_owned(),
+                },
+            };
+            let message = format!(
+                "must be owner of {table} to replace it under the name {name} in publication \"{publication}\""
+            );
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("A superuser frees the name with an ALTER PUBLICATION that omits it."));
         }
         Ok(())
     }

@@ -33,7 +33,7 @@ const FORBIDDEN_FUNCTIONS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backe
 #[derive(Serialize, Deserialize)]
 pub(super) struct FilterBinding {
     /// By their names in the text.
-    columns: BTreeMap<String, ColumnId>,
+    pub columns: BTreeMap<String, ColumnId>,
     /// The hash of the text of each SQL function at any depth, by its full name.
     functions: BTreeMap<String, u64>,
     time_zone: String,
@@ -207,9 +207,10 @@ impl<'a> FilterBinder<'a> {
     ) -> SqlResult<Option<String>> {
         let (catalog, table) = (&self.context.name_scope.catalog, self.table);
         let get_name = |index: usize| table.schema.columns[index].name.clone();
+        let match_name = |name: &str| catalog.match_column_name(table, &[listed_table.1], name);
         let Some(binding) = binding else {
             let index = table.schema.find_column_by_name(name);
-            return Ok(index.or_else(|| catalog.match_column_name(table, name)).map(get_name));
+            return Ok(index.or_else(|| match_name(name)).map(get_name));
         };
         let Some(&id) = binding.columns.get(name) else { return Ok(None) };
         let index = match catalog.trace_column(table, id) {
@@ -222,7 +223,7 @@ impl<'a> FilterBinder<'a> {
                 .as_deref()
                 .into_iter()
                 .chain([name]))
-            .find_map(|name| catalog.match_column_name(table, name)),
+            .find_map(match_name),
         };
         index.map(|index| Some(get_name(index))).ok_or_else(|| {
             let message = format!("column \"{name}\" is dropped, or has no certain match");

@@ -39,6 +39,7 @@ use rumordb_types::{
 
 pub use self::feed::FeedRounds;
 use self::forwarding::Forwarder;
+pub(super) use self::publication::decode_listings;
 use self::reload::Reload;
 use super::changes::{decode_cut, parse_cut};
 use super::{Arguments, BatchStream, Outcome, RowSource, Rows, Session, describe_backup_call};

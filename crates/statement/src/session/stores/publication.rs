@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rumordb_catalog::{Catalog, CatalogTable, Privilege, RelationName, SchemaPrivilege};
+use rumordb_catalog::{Catalog, CatalogTable, Listing, Privilege, RelationName, SchemaPrivilege};
 use rumordb_replication::ReadPlan;
 use rumordb_store::message::PublishedTable;
 use rumordb_store::transaction::{TargetColumn, WriteKind, WriteTarget};
@@ -21,6 +21,7 @@ use crate::plan::check::list_current_checks;
 use crate::plan::query::QueryContext;
 use crate::principal::Principal;
 use crate::session::Session;
+use crate::values::Row;
 
 pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -182,7 +183,13 @@ impl Publication {
                 .schema
                 .find_column_by_id(published.columns[published.find_column(target, column)?].0);
         }
-        self.catalog.match_column_name(table, &column.name)
+        let listed_name = &self.listed_names[index];
+        let published_name = RelationName::new(&listed_name.schema, &published.name).to_string();
+        self.catalog.match_column_name(
+            table,
+            &[&published_name, &listed_name.to_string()],
+            &column.name,
+        )
     }
 
     /// Returns a privilege that `principal` lacks for a write of `kind` to the table with `index`.
@@ -236,6 +243,21 @@ impl Publication {
         };
         self.filters[index].clone().ok().filter(|filter| filter.functions.iter().all(is_unchanged))
     }
+}
+
+/// Returns the entries of the publications in `rows`, which are those of their table.
+pub(in crate::session) fn decode_listings(rows: &[Row]) -> Vec<Listing> {
+    // An ordinary role of an earlier release can have created the table with other values.
+    let entries = rows.iter().filter_map(|row| match &row[..] {
+        [_, Value::Text(text)] => PublicationEntry::decode_list(text).ok(),
+        _ => None,
+    });
+    let build_listing = |PublicationEntry { name, table_id, binding, .. }| {
+        let column_ids =
+            binding.into_iter().flat_map(|bound: FilterBinding| bound.columns.into_values());
+        Listing { name: name.to_string(), table_id, column_ids: column_ids.collect() }
+    };
+    entries.flatten().map(build_listing).collect()
 }
 
 /// Returns the error for a filter of `table` that DDL has broken, so that it fails with `cause`.
