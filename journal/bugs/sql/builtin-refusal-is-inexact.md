@@ -6,7 +6,11 @@
 
 **Cause.** `CREATE FUNCTION` tries its declared parameter types against the built-in functions, whatever its schema. A call tries the built-in function first, and that accepts an untyped literal.
 
-**Open.** Neither is fixed. Allowing schemas outside the creator's search path would bring back the [silent wrong call](builtin-hid-a-defined-function.md) in each session that has the schema in its path.
+**Fix.** `CREATE FUNCTION` also tries an untyped value for each parameter of a character type, which PostgreSQL would prefer for a literal. So `log(text)` is refused with `0A000`.
 Preferring a defined function for a literal would let a role capture the calls of others.
 
-**Tests.** Two expected failures at the end of `sql/test_function_resolution.py`.
+**Cost.** Such a function needs another name. One that is already stored keeps its behavior: it takes a typed text, and the built-in function takes a literal.
+
+**Open.** The refusal still applies to all schemas. Allowing those outside the creator's search path would bring back the [silent wrong call](builtin-hid-a-defined-function.md) in each session that has the schema in its path.
+
+**Tests.** `test_untyped_literal_selects_a_defined_function_of_text`, and an expected failure, in `sql/test_function_resolution.py`.

@@ -103,10 +103,30 @@ def test_function_with_a_builtin_signature_is_called_by_its_schema(start_cluster
     assert connection.execute("SELECT util.age(DATE '2000-01-01')").fetchall() == [(7,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a built-in function takes an untyped literal first"
+@pytest.mark.parametrize(
+    ("signature", "call"),
+    [
+        ("log(text)", "log('100')"),
+        ("abs(varchar)", "abs('100')"),
+        ("round(text, int)", "round('1.25', 1)"),
+        ("power(text, text)", "power('2', '3')"),
+        ("sqrt(a text, b int DEFAULT 1)", "sqrt('4')"),
+        ("to_timestamp(text)", "to_timestamp('20240101')"),
+        ("sign(char)", "sign('1')"),
+        ("isfinite(text)", "isfinite('2024-01-01')"),
+        ("array_length(text, int)", "array_length('{1}', 1)"),
+        ("jsonb_typeof(text)", "jsonb_typeof('1')"),
+        ("sum(text)", "sum('1')"),
+    ],
 )
-def test_untyped_literal_selects_a_defined_function_of_text(start_cluster):
-    connection = start_cluster(node_count=1).connect()
-    connection.execute("CREATE FUNCTION log(text) RETURNS int LANGUAGE sql RETURN 7")
-    assert connection.execute("SELECT log('100')").fetchall() == [(7,)]
+def test_untyped_literal_selects_a_defined_function_of_text(unprepared_connection, signature, call):
+    definition = f"CREATE FUNCTION {signature} RETURNS int LANGUAGE sql RETURN 7"
+    if execute_unless_unsupported(unprepared_connection, definition):
+        assert unprepared_connection.execute(f"SELECT {call}").fetchall() == [(7,)]
+
+
+def test_function_of_text_with_the_name_of_a_builtin_is_called(unprepared_connection):
+    unprepared_connection.execute(
+        "CREATE FUNCTION sqrt(text, text) RETURNS int LANGUAGE sql RETURN 7"
+    )
+    assert unprepared_connection.execute("SELECT sqrt('4', '9'), sqrt('4')").fetchall() == [(7, 2)]

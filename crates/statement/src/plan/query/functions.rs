@@ -44,7 +44,8 @@ pub(super) fn retry_with_functions<T>(
 }
 
 impl QueryContext {
-    /// Fails if a call of `name` with the parameter types of `function` would run a built-in function.
+    /// Fails if a call of `name` with the parameter types of `function` would run a built-in function,
+    /// or one with string literals for its parameters of character types, which PostgreSQL would prefer for those.
     pub(crate) fn refuse_builtin_signature(
         &self,
         name: &str,
@@ -58,15 +59,22 @@ impl QueryContext {
                 None => "NULL".to_owned(),
             };
         let arguments = function.parameters.iter().map(format_argument).collect_vec();
+        let remove_character_type =
+            |(argument, parameter): (&String, &FunctionParameter)| match PgType::find_by_oid(
+                parameter.type_oid,
+            ) {
+                Some((found, false)) if found.category == 'S' => "NULL".to_owned(),
+                _ => argument.clone(),
+            };
+        let literals =
+            arguments.iter().zip(&function.parameters).map(remove_character_type).collect_vec();
         let required_count =
             function.parameters.iter().filter(|known| known.default.is_none()).count();
         let clause = if matches!(function.body, FunctionBody::Table(..)) { "* FROM " } else { "" };
-        for count in required_count..=arguments.len() {
-            let call = format!(
-                "SELECT {clause}{}({})",
-                syntax::quote_name(name),
-                arguments[..count].join(", ")
-            );
+        let lists = (required_count..=arguments.len())
+            .flat_map(|count| [&arguments, &literals].map(|list| list[..count].join(", ")));
+        for list in lists.dedup() {
+            let call = format!("SELECT {clause}{}({list})", syntax::quote_name(name));
             let call = parse_statement_of_query(&call)?;
             if self.plan_query_once(&call, &[], Vec::new(), FunctionScope::Builtin).is_ok() {
                 let feature = format!(
