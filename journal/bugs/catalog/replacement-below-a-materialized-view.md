@@ -6,7 +6,9 @@
 
 **Cause.** Only its creation checked its definition.
 
-**Fix.** `CREATE OR REPLACE` checks each materialized view that uses the replacement. A materialized view that is created concurrently at another node is not checked.
+**Fix.** `CREATE OR REPLACE` checks each materialized view that uses the replacement. That misses a materialized view that is created concurrently at another node.
+So a query that has a volatile function or one of the session also checks each materialized view that it reads, and fails with `0A000`. That binds the view a second time,
+but only in a query that reads a plain view or calls a defined function too.
 
 **Cost.** Such a statement binds every materialized view.
 

@@ -39,12 +39,28 @@ def test_materialized_view_refuses_now_in_replaced_function_control(start_cluste
     assert_materialized_view_refuses_now([REPLACE_FUNCTION, CREATE_REPORT], start_cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each statement is checked at its own cut"
-)
 def test_materialized_view_refuses_now_in_concurrently_replaced_function(start_cluster):
     cluster, creator, replacer = connect_across_partition(start_cluster, CREATE_FUNCTION)
     creator.execute(CREATE_REPORT)
     replacer.execute(REPLACE_FUNCTION)
     heal_partition(cluster, creator, replacer)
     assert_report_is_constant_or_refused([], creator)
+
+
+@pytest.mark.parametrize("expression", ["current_user::text", "random()::text"])
+def test_materialized_view_fails_until_a_concurrent_replacement_is_undone(
+    start_cluster, expression
+):
+    definition = "CREATE OR REPLACE VIEW labels AS SELECT {} AS label"
+    constant_definition = definition.format("'a'::text")
+    cluster, creator, replacer = connect_across_partition(start_cluster, constant_definition)
+    creator.execute("CREATE MATERIALIZED VIEW report AS SELECT label FROM labels")
+    replacer.execute(definition.format(expression))
+    heal_partition(cluster, creator, replacer)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="in a materialized view"):
+        creator.execute("SELECT * FROM report")
+    creator.execute(constant_definition)
+    assert (
+        fetch_value(creator, "SELECT label FROM report WHERE random() < 2 AND now() > 'epoch'")
+        == "a"
+    )

@@ -18,7 +18,7 @@ use super::{Arguments, Session};
 use crate::parser::syntax::{self, TableName};
 use crate::parser::{self, Persistence};
 use crate::plan::ddl::CreateViewPlan;
-use crate::plan::query::BoundQuery;
+use crate::plan::query::{BoundQuery, QueryContext};
 use crate::plan::refuse_features;
 
 /// The first run of a query scans, and the second builds its partial aggregates.
@@ -84,9 +84,7 @@ impl Session {
             };
             let views = context.name_scope.catalog.list_tables();
             for view in views.filter(|view| view.get_kind() == RelationKind::MaterializedView) {
-                let text = format!("SELECT * FROM {}", syntax::quote_relation_name(&view.sql_name));
-                let query = parser::parse_statement_of_query(&text)?;
-                if let Ok(bound) = context.plan_query(&query, &[], Vec::new())
+                if let Ok(bound) = context.plan_query(&*build_view_query(view)?, &[], Vec::new())
                     && let Some(used) = bound.relations.views.iter().find(is_replacement)
                 {
                     let hint = format!("Materialized view \"{}\" uses {}.", view.name, used.name);
@@ -102,8 +100,7 @@ impl Session {
         let view = self.get_name_scope().get_relation(name)?;
         check_kind(&view, RelationKind::MaterializedView)?;
         self.require_ownership(&view)?;
-        let text = format!("SELECT * FROM {}", syntax::quote_relation_name(&view.sql_name));
-        let query = parser::parse_statement_of_query(&text)?;
+        let query = build_view_query(&view)?;
         let bound = self.bind_query(query.clone(), Arguments::default(), Vec::new()).await?;
         self.build_partial_aggregates(&query, bound).await.map(drop)
     }
@@ -136,8 +133,35 @@ impl Session {
     }
 }
 
-/// Refuses a query whose rows would differ between two reads of the same data.
-fn check_definition(query: &BoundQuery) -> SqlResult<()> {
+/// Fails if `query` reads a materialized view that could not be created now. A concurrent `CREATE OR REPLACE`
+/// of a view or function below it is checked at a cut that lacks it.
+pub(super) fn check_read_views(context: &QueryContext, query: &BoundQuery) -> SqlResult<()> {
+    let (materialized, replaceable): (Vec<_>, Vec<_>) = (query.relations.views.iter())
+        .partition(|view| view.get_kind() == RelationKind::MaterializedView);
+    if materialized.is_empty()
+        || replaceable.is_empty()
+        || query.session_function.is_none() && !has_volatile_operator(query)?
+    {
+        return Ok(());
+    }
+    for view in materialized.into_iter().unique_by(|view| &view.name) {
+        let bound = context.plan_query(&*build_view_query(view)?, &[], Vec::new())?;
+        check_definition(&bound).map_err(|error| {
+            error.with_hint(format!(
+                "A view or function below materialized view \"{}\" has been replaced. Replace it again, or use a plain view.",
+                view.name
+            ))
+        })?;
+    }
+    Ok(())
+}
+
+fn build_view_query(view: &CatalogTable) -> SqlResult<Arc<ast::Statement>> {
+    let name = syntax::quote_relation_name(&view.sql_name);
+    parser::parse_statement_of_query(&format!("SELECT * FROM {name}"))
+}
+
+fn has_volatile_operator(query: &BoundQuery) -> SqlResult<bool> {
     let search = query.plan.apply_with_subqueries(|node| {
         Ok(if has_volatile_expression(node) {
             TreeNodeRecursion::Stop
@@ -145,7 +169,12 @@ fn check_definition(query: &BoundQuery) -> SqlResult<()> {
             TreeNodeRecursion::Continue
         })
     });
-    let is_volatile = search.map_err(convert_error)? == TreeNodeRecursion::Stop
+    Ok(search.map_err(convert_error)? == TreeNodeRecursion::Stop)
+}
+
+/// Refuses a query whose rows would differ between two reads of the same data.
+fn check_definition(query: &BoundQuery) -> SqlResult<()> {
+    let is_volatile = has_volatile_operator(query)?
         || query.signal_call.is_some()
         || query.setting_query.is_some()
         || !query.setting_changes.is_empty();

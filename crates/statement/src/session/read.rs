@@ -222,8 +222,11 @@ impl Session {
         arguments: Arguments,
         inputs: Vec<RecordBatch>,
     ) -> SqlResult<BoundQuery> {
-        let bound =
-            self.node.run_planning(move || context.plan_query(&query, &arguments, inputs)).await?;
+        let plan_query = move || {
+            let bound = context.plan_query(&query, &arguments, inputs)?;
+            super::materialized_views::check_read_views(&context, &bound).map(|()| bound)
+        };
+        let bound = self.node.run_planning(plan_query).await?;
         self.authorize_query(&bound).map(|()| bound)
     }
 
