@@ -136,7 +136,6 @@ def test_table_and_view_of_the_previous_release_take_arrays(start_cluster):
     assert_rows_at_all_nodes(cluster, "SELECT id, tags FROM notes ORDER BY id", expected_rows)
 
 
-@pytest.mark.xfail_cases("ns", strict=True, reason="the loader maps no SQL type to this list")
 @pytest.mark.parametrize("unit", ["us", "ns"])
 def test_parquet_list_of_whole_seconds_is_loaded(start_cluster, tmp_path, unit):
     cluster, path = start_cluster(1), tmp_path / "visits.parquet"
@@ -147,3 +146,23 @@ def test_parquet_list_of_whole_seconds_is_loaded(start_cluster, tmp_path, unit):
     result = load_file(cluster, "visits", path)
     assert result.returncode == 0, result.stderr
     assert fetch_rows(cluster.connect(), "TABLE visits") == [(times,)]
+
+
+@pytest.mark.parametrize(
+    ("unit", "value", "is_int96", "expected_error"),
+    [("ns", 1, False, "--allow-lossy"), ("us", 1 << 57, True, "INT96")],
+    ids=["nanosecond", "int96"],
+)
+def test_parquet_list_of_inexact_timestamps_is_refused(
+    start_cluster, tmp_path, unit, value, is_int96, expected_error
+):
+    cluster, path = start_cluster(1), tmp_path / "visits.parquet"
+    cluster.run_statements("CREATE TABLE visits (times timestamp[])")
+    table = pyarrow.table(
+        {"times": pyarrow.array([[value]], pyarrow.list_(pyarrow.timestamp(unit)))}
+    )
+    pyarrow.parquet.write_table(
+        table, path, use_deprecated_int96_timestamps=is_int96, store_schema=False
+    )
+    assert expected_error in load_file(cluster, "visits", path).stderr
+    assert fetch_rows(cluster.connect(), "TABLE visits") == []

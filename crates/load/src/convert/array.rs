@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use arrow::compute::cast;
-use arrow::datatypes::{
-    DataType, Decimal128Type, Field, Float64Type, TimeUnit, TimestampMicrosecondType,
-};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, TimestampMicrosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions as DisplayOptions};
 use bigdecimal::BigDecimal;
 use rumordb_sql::{
@@ -127,11 +125,11 @@ pub fn convert_array(
     }
 }
 
-/// Returns false for the elements that need a repair which only a top-level field gets: intervals, INT96
-/// timestamps, and the time zone of an instant.
+/// Returns false for the elements that need a repair which only a top-level field gets: intervals, and
+/// the time zone of an instant.
 fn is_decoded_exactly(source: &DataType, target: ElementType) -> bool {
     match source {
-        DataType::Timestamp(TimeUnit::Nanosecond, None) | DataType::Interval(_) => false,
+        DataType::Interval(_) => false,
         DataType::Timestamp(_, Some(_)) => target == ElementType::TimestampTz,
         _ => true,
     }

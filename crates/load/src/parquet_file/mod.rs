@@ -60,6 +60,7 @@ impl ParquetFile {
         let mapping = table.map_fields(&names, &options.ignored_columns)?;
         for (index, column) in &mapping.fields {
             check_convertible(fields[*index].data_type(), column)?;
+            raw_types::refuse_int96_elements(&metadata, *index)?;
         }
         let raw_types = RawType::list_types(&metadata);
         if raw_types.iter().any(Option::is_some) {

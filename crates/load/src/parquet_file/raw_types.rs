@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::basic::Type as PhysicalType;
@@ -73,6 +73,24 @@ impl RawType {
             }
         })
     }
+}
+
+/// Fails if the field with `field_index` is a list of `INT96` timestamps that the library's decoder can overflow.
+pub fn refuse_int96_elements(metadata: &ArrowReaderMetadata, field_index: usize) -> SqlResult<()> {
+    let (field, schema) = (metadata.schema().field(field_index), metadata.parquet_schema());
+    let is_int96_leaf = |leaf| {
+        schema.get_column_root_idx(leaf) == field_index
+            && schema.column(leaf).physical_type() == PhysicalType::INT96
+    };
+    if let DataType::List(element) | DataType::LargeList(element) = field.data_type()
+        && *element.data_type() == DataType::Timestamp(TimeUnit::Nanosecond, None)
+        && (0..schema.num_columns()).any(is_int96_leaf)
+    {
+        let message = format!("field \"{}\" is a list of INT96 timestamps", field.name());
+        return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+            .with_hint("Write the file with 64-bit timestamps."));
+    }
+    Ok(())
 }
 
 /// Returns `schema` with plain bytes as the type of each field that has one of `raw_types`.
