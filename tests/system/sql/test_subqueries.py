@@ -290,7 +290,6 @@ def test_text_of_a_scalar_subquery_needs_a_deterministic_plan(start_cluster):
         assert fetch_value(connection, query) == "11111111111.11"
 
 
-@pytest.mark.xfail(strict=True, reason="fails with 42601, as if the subquery were correlated")
 def test_limited_lateral_join_in_a_subquery_of_a_volatile_with_query(start_cluster):
     cluster = start_cluster(1)
     cluster.run_statements(

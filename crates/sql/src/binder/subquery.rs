@@ -28,7 +28,12 @@ use crate::shared_plans::is_nondeterministic;
 
 pub(super) fn build_subquery(plan: LogicalPlan) -> Subquery {
     Subquery {
-        outer_ref_columns: plan.all_out_ref_exprs(),
+        // DataFusion also lists the references of a lateral join to the tables of `plan` itself.
+        outer_ref_columns: if is_uncorrelated(&plan) {
+            Vec::new()
+        } else {
+            plan.all_out_ref_exprs()
+        },
         subquery: Arc::new(plan),
         spans: Spans::new(),
     }
