@@ -1,7 +1,7 @@
 //! DataFusion takes a TIMESTAMP literal and a TIMESTAMPTZ literal of one value as equal, and so
 //! computes only one of two expressions that differ in nothing else.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -34,20 +34,27 @@ pub(crate) fn keep_distinct_parts(
     }
 }
 
-/// Fails if two of `group_keys`, or two aggregate or window calls in `expressions`, differ only in the type of a literal.
+/// Fails if two aggregate, window or set-returning calls in `expressions` differ only in the type of a literal, or if one of
+/// `group_keys` differs only in that from another or from a part of `expressions`.
 pub(crate) fn reject_equal_calls<'a>(
     group_keys: impl Iterator<Item = &'a Expr>,
     expressions: impl Iterator<Item = &'a Expr>,
 ) -> Result<()> {
-    let is_call =
-        |part: &Expr| matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
+    let is_call = |part: &Expr| {
+        matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_))
+    };
     let mut parts: Vec<_> = group_keys.filter(|key| !is_timestamp_literal(key)).collect();
+    let mut timestamp_keys = HashSet::new();
+    for key in &parts {
+        timestamp_keys.extend(key.exists(|part| Ok(is_timestamp_literal(part)))?.then_some(*key));
+    }
     for expression in expressions {
-        parts.extend(list_parts(expression, is_call)?);
+        parts
+            .extend(list_parts(expression, |part| is_call(part) || timestamp_keys.contains(part))?);
     }
     if has_equal_parts_of_other_types(parts)? {
-        let feature = "a query with group keys, aggregates or window functions that differ only in \
-            a TIMESTAMP and an equal TIMESTAMPTZ literal";
+        let feature = "a query with group keys, aggregates, window or set-returning functions that \
+            differ only in a TIMESTAMP and an equal TIMESTAMPTZ literal";
         return Err(wrap_error(SqlError::unsupported(feature).with_hint("Use one of the types.")));
     }
     Ok(())

@@ -1,29 +1,80 @@
-//! The literals of a stored definition that depend on the time zone.
+//! The literals of a stored definition that depend on the time zone or the time.
 //!
 //! PostgreSQL stores a view, a default or a constraint with its literals parsed. Here it is stored
-//! as text and bound by each session, so a TIMESTAMPTZ literal must name its offset.
+//! as text and bound by each session, so a TIMESTAMPTZ literal must name its offset, and a
+//! literal such as `'now'` is refused.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    DollarQuotedString, Value, ValueWithSpan, VisitMut, VisitorMut,
+    DollarQuotedString, Value, ValueWithSpan, Visit, VisitMut, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use rumordb_types::ColumnType::TimestampTz;
-use rumordb_types::SqlResult;
+use rumordb_types::{SqlError, SqlResult};
 
 use crate::text::array::{parse_elements, quote_element};
 use crate::text::format_text_in_zone;
 use crate::{TimeZone, parse_text_in_zone};
 
+/// The meaning of a literal that depends on the current time.
+pub(crate) enum RelativeInstant {
+    Now,
+    DaysAfterToday(i32),
+}
+
+pub(crate) fn parse_relative_instant(text: &str) -> Option<RelativeInstant> {
+    match text.to_ascii_lowercase().as_str() {
+        "now" => Some(RelativeInstant::Now),
+        "yesterday" => Some(RelativeInstant::DaysAfterToday(-1)),
+        "today" => Some(RelativeInstant::DaysAfterToday(0)),
+        "tomorrow" => Some(RelativeInstant::DaysAfterToday(1)),
+        _ => None,
+    }
+}
+
+/// Fails if the definition `node` has a literal such as `'now'` as a date or a timestamp. `bind_node`
+/// returns its [`crate::PlannedQuery::instant_literals`].
+pub fn refuse_relative_literals(
+    node: &impl Visit,
+    bind_node: impl FnOnce() -> SqlResult<HashSet<String>>,
+) -> SqlResult<()> {
+    let mut visitor = RelativeLiteralVisitor(Vec::new());
+    let _ = node.visit(&mut visitor);
+    if visitor.0.is_empty() {
+        return Ok(());
+    }
+    let instant_texts = bind_node()?;
+    match visitor.0.iter().find(|text| instant_texts.contains(*text)) {
+        Some(text) => Err(SqlError::unsupported(format_args!(
+            "the literal '{text}' as a date or a timestamp in a stored definition"
+        ))
+        .with_hint("Use now() or current_date for the time of each use, or else a fixed time.")),
+        None => Ok(()),
+    }
+}
+
+struct RelativeLiteralVisitor(Vec<String>);
+
+impl Visitor for RelativeLiteralVisitor {
+    type Break = ();
+
+    fn pre_visit_value(&mut self, literal: &ValueWithSpan) -> ControlFlow<()> {
+        let text = literal.value.clone().into_string();
+        self.0.extend(text.filter(|text| parse_relative_instant(text).is_some()));
+        ControlFlow::Continue(())
+    }
+}
+
 /// Returns `node` with the offset of `zone` in each TIMESTAMPTZ literal, if it has one. `bind_node`
-/// returns the [`crate::PlannedQuery::instant_literals`] of a copy of `node`.
-pub fn add_offsets_to_literals<T: VisitMut + Clone>(
+/// returns the [`crate::PlannedQuery::instant_literals`] of a copy of `node`. Fails as [`refuse_relative_literals`] does.
+pub fn add_offsets_to_literals<T: Visit + VisitMut + Clone>(
     mut node: T,
     zone: TimeZone,
-    bind_node: impl FnOnce(T) -> SqlResult<HashSet<String>>,
+    bind_node: impl Fn(T) -> SqlResult<HashSet<String>>,
 ) -> SqlResult<Option<T>> {
+    refuse_relative_literals(&node, || bind_node(node.clone()))?;
     let (mut tagged, mut tagged_texts) = (node.clone(), Vec::new());
     visit_candidates(&mut tagged, zone, |text, _| {
         // Equal texts can have different types. Trailing whitespace tells them apart.

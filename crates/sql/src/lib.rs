@@ -60,7 +60,7 @@ pub use functions::sum::build_sum;
 pub use functions::truncation::build_date_trunc;
 pub use identifier::{list_keywords, quote_identifier};
 pub use infinity::{INFINITE_DATE, INFINITE_TIMESTAMP};
-pub use instant_literals::add_offsets_to_literals;
+pub use instant_literals::{add_offsets_to_literals, refuse_relative_literals};
 pub use monotonicity::list_determinants;
 pub use optimizer::{
     BARRIER_MARKER, FENCE_MARKER, PushDownColumnSelection, has_volatile_expression,
@@ -90,7 +90,10 @@ pub use text::interval::is_interval_exact;
 pub use text::{format_value, normalize_numeric, parse_text, parse_text_in_zone};
 pub use tie_breaking::break_ties;
 pub use time_zone::TimeZone;
-pub use tokens::{disambiguate_tokens, find_unsupported_syntax, remove_whitespace};
+pub use tokens::{
+    DISTINCT_GROUPING, FRAME_EXCLUSIONS, JOIN_ALIAS, disambiguate_tokens, find_unsupported_syntax,
+    remove_whitespace,
+};
 
 /// The hidden column of a table of `pg_catalog` that holds the OID of that table.
 pub const TABLE_OID_COLUMN: &str = "tableoid";

@@ -35,14 +35,14 @@ const UNSUPPORTED_STATEMENTS: [&str; 6] =
     ["CHECKPOINT", "CLUSTER", "DO", "IMPORT", "REASSIGN", "SECURITY"];
 
 /// The exclusions of a frame. Each is parsed as a quoted name that ends the window's `ORDER BY`.
-pub(crate) const FRAME_EXCLUSIONS: [&str; 4] =
+pub const FRAME_EXCLUSIONS: [&str; 4] =
     ["EXCLUDE NO OTHERS", "EXCLUDE CURRENT ROW", "EXCLUDE GROUP", "EXCLUDE TIES"];
 
 /// It is parsed as a quoted name that precedes the group keys.
-pub(crate) const DISTINCT_GROUPING: &str = "GROUP BY DISTINCT";
+pub const DISTINCT_GROUPING: &str = "GROUP BY DISTINCT";
 
 /// The alias of `USING (...) AS alias` is parsed as two more column names: this one and the alias.
-pub(crate) const JOIN_ALIAS: &str = "USING AS";
+pub const JOIN_ALIAS: &str = "USING AS";
 
 /// `substring(text FOR length FROM position)` is parsed as a call of this name, which the binder refuses.
 pub(crate) const REVERSED_SUBSTRING: &str = "substring with FOR before FROM";
@@ -269,6 +269,8 @@ impl Rewriter<'_> {
             && self.list_elements(next).len() > 1
         {
             self.deletions.insert(index);
+        } else if self.has_phrase(index, "operator") && precedes_list {
+            self.unwrap_quantified_operator(index);
         } else if self.has_phrase(index, "into local") {
             // The parser takes an unquoted `LOCAL` for a keyword of Hive.
             self.replace_range(index + 1..index + 2, [Token::make_word("local", Some('"'))]);
@@ -288,6 +290,20 @@ impl Rewriter<'_> {
             && self.has_word(index, &["symmetric", "asymmetric"])
         {
             self.wrap_lower_bound(next);
+        }
+    }
+
+    /// Replaces `OPERATOR(pg_catalog.=)` at `index` with its comparison operator, if `ANY` or `ALL` follows.
+    fn unwrap_quantified_operator(&mut self, index: usize) {
+        let end = self.group_ends[index + 1];
+        let operator = match self.tokens.get(index + 2..end) {
+            Some([operator]) => operator,
+            Some([schema, Token::Period, operator]) if is_word(schema, "pg_catalog") => operator,
+            _ => return,
+        };
+        let comparisons = [Token::Eq, Token::Neq, Token::Lt, Token::LtEq, Token::Gt, Token::GtEq];
+        if comparisons.contains(operator) && self.has_word(end + 1, &["all", "any", "some"]) {
+            self.replace_range(index..end + 1, [operator.clone()]);
         }
     }
 

@@ -1,5 +1,6 @@
-"""The literal `'now'` in a view, which PostgreSQL evaluates once, at `CREATE VIEW`."""
+"""The literal `'now'` in a stored definition, which PostgreSQL evaluates once, at its creation."""
 
+import psycopg
 import pytest
 from support.cluster import fetch_value
 from support.connections import FEATURE_NOT_SUPPORTED, capture_error
@@ -20,14 +21,37 @@ def count_later_rows_in_view(start_cluster, format_bound):
     return fetch_value(connection, "SELECT count(*) FROM earlier_sales")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A view evaluates the literal 'now' at each read instead of at its creation.",
-)
 def test_view_fixes_or_refuses_the_literal_now(start_cluster):
     assert count_later_rows_in_view(start_cluster, lambda _: "now") in (0, FEATURE_NOT_SUPPORTED)
 
 
 def test_view_with_an_absolute_time_control(start_cluster):
     assert count_later_rows_in_view(start_cluster, lambda time_text: time_text) == 0
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE VIEW recent AS SELECT DATE 'Today'",
+        "CREATE VIEW recent AS SELECT $$tomorrow$$::timestamp",
+        "CREATE VIEW recent AS SELECT (SELECT current_date IN ('yesterday', '2024-01-01'))",
+        "CREATE TABLE recent (day date DEFAULT 'today'::date + 1)",
+        "CREATE TABLE recent (day date CHECK (day <= 'today'))",
+        "CREATE FUNCTION get_day() RETURNS date LANGUAGE sql RETURN 'today'",
+        "CREATE FUNCTION get_day(day date DEFAULT 'today') RETURNS date LANGUAGE sql AS 'SELECT day'",
+    ],
+)
+def test_definition_refuses_a_relative_literal(shared_connection, statement):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        shared_connection.execute(statement)
+
+
+def test_definition_accepts_a_relative_word_that_is_no_literal_of_a_time(unprepared_connection):
+    """PostgreSQL evaluates the cast of a text, and a string body, at each use."""
+    unprepared_connection.execute("""
+        CREATE TABLE sales (day date DEFAULT 'now'::text::date + 0, label text DEFAULT 'today');
+        CREATE FUNCTION get_day() RETURNS date LANGUAGE sql AS $$SELECT DATE 'today'$$;
+        CREATE VIEW labels AS SELECT CASE WHEN day >= get_day() - 1 THEN 'today' END AS label, count(*)
+            FROM sales GROUP BY CASE WHEN day >= get_day() - 1 THEN 'today' END""")
+    unprepared_connection.execute("INSERT INTO sales DEFAULT VALUES")
+    assert unprepared_connection.execute("TABLE labels").fetchall() == [("today", 1)]

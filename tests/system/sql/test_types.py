@@ -330,9 +330,21 @@ def test_timestamp_and_timestamptz_literals_of_one_query_stay_distinct(shared_co
     ]
 
 
+def test_texts_of_equal_timestamps_are_distinct_group_keys(shared_connection):
+    keys = format_both_timestamp_types("{} + n * interval '1 hour'")
+    query = f"SELECT {keys} FROM generate_series(1, 2) n GROUP BY 1, 2 ORDER BY 1"
+    assert shared_connection.execute(query).fetchall() == [
+        (f"2026-01-01 0{hour}:00:00", f"2026-01-01 0{hour}:00:00+00") for hour in (1, 2)
+    ]
+
+
 @pytest.mark.parametrize(
     ("template", "grouping"),
-    [("max({})", ""), ("max({}) OVER ()", ""), ("{} + n * interval '1 hour'", "GROUP BY 1, 2")],
+    [
+        ("max({})", ""),
+        ("max({}) OVER ()", ""),
+        ("{} + n * interval '1 hour'", "GROUP BY TIMESTAMP '2026-01-01' + n * interval '1 hour'"),
+    ],
 )
 def test_calls_that_differ_only_in_the_type_of_a_timestamp_are_refused(
     shared_connection, template, grouping

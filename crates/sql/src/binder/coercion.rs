@@ -186,6 +186,10 @@ impl Binder<'_> {
             value.as_text_literal().filter(|_| classify_type(target).0 == Category::Instant)
             && let Some(instant) = self.resolve_relative_instant(text)?
         {
+            // As in PostgreSQL, the cast of a value of type TEXT reads the time at each evaluation.
+            if value.sql_type == SqlType::Unknown {
+                self.instant_literals.borrow_mut().insert(text.into());
+            }
             return self.convert_value(instant, target);
         }
         if let (SqlType::Unknown, Some(text)) = (value.sql_type, value.as_text_literal()) {
@@ -198,6 +202,8 @@ impl Binder<'_> {
                 _ => {}
             }
         }
+        let formats_instants = matches!(value.sql_type, TIMESTAMP_TZ | SqlType::Array(TimestampTz))
+            && target.find_element_type().unwrap_or(target).is_character();
         let operand = match find_decimal_size(&target_type) {
             Some((_, scale)) if !target.has_variable_scale() => {
                 prepare_rounding(value.expression, scale)?
@@ -217,9 +223,12 @@ impl Binder<'_> {
                 }
                 result => Expr::Literal(result?, None),
             },
-            // The zone argument also tells a cast to TIMESTAMPTZ from one to TIMESTAMP.
+            // DataFusion takes a TIMESTAMP and a TIMESTAMPTZ of one value as equal, so the zone argument
+            // must also tell their casts apart in UTC.
             expression
-                if target == TIMESTAMP_TZ || depends_on_zone(&source_type, &target_type, zone) =>
+                if target == TIMESTAMP_TZ
+                    || formats_instants
+                    || depends_on_zone(&source_type, &target_type, zone) =>
             {
                 let arguments = vec![expression, build_zone_literal(zone).expression];
                 InternalFunction::Cast.build_call(arguments, &target_type)?

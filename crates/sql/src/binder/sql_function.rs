@@ -96,8 +96,10 @@ impl Binder<'_> {
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         }
         let columns = self.bind_function_arguments(function, &list.args, scope)?;
-        let value = self.bind_expression(body, &Scope { columns: &columns, ..Scope::default() })?;
-        let mut value = self.convert_function_result(value, *type_oid)?;
+        let mut value = self.bind_function_body(function, || {
+            let scope = Scope { columns: &columns, ..Scope::default() };
+            self.convert_function_result(self.bind_expression(body, &scope)?, *type_oid)
+        })?;
         if let Some(condition) = build_strictness_condition(function, &columns) {
             value.expression =
                 build_case(vec![condition], vec![value.expression], value.sql_type).expression;
@@ -132,7 +134,8 @@ impl Binder<'_> {
                 "a column as an argument of a function with RETURNS TABLE",
             );
         }
-        let body = self.bind_query(query, &Scope { columns: &columns, ..Scope::default() })?;
+        let scope = Scope { columns: &columns, ..Scope::default() };
+        let body = self.bind_function_body(function, || self.bind_query(query, &scope))?;
         if body.columns.len() != result_columns.len() {
             let message = format!(
                 "return type mismatch: function {} declares {} columns, and its query has {}",
@@ -157,6 +160,20 @@ impl Binder<'_> {
             at: None,
         });
         self.project_items(plan.build()?, items.collect::<Result<_>>()?)?.apply_alias(Some(&alias))
+    }
+
+    /// Runs `bind_body`. As in PostgreSQL, each call parses the literals of a string body, so those are not recorded.
+    fn bind_function_body<T>(
+        &self,
+        function: &SqlFunction,
+        bind_body: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let outer_literals = function.has_string_body.then(|| self.instant_literals.take());
+        let body = bind_body();
+        if let Some(literals) = outer_literals {
+            self.instant_literals.replace(literals);
+        }
+        body
     }
 
     /// Returns the value of each parameter of `function`, under its name and under its number.

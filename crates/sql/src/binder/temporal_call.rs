@@ -20,6 +20,7 @@ use super::typed::{
 };
 use crate::functions::calendar::normalize_unit;
 use crate::functions::extraction::build_date_part;
+use crate::instant_literals::{RelativeInstant, parse_relative_instant};
 use crate::{TimeZone, build_arithmetic, build_date_trunc};
 
 /// The units of the vectorized `date_trunc`, which planners and fused scans recognize.
@@ -167,12 +168,10 @@ impl Binder<'_> {
 
     /// Returns the value of the literals `now`, `today`, `tomorrow` and `yesterday`.
     pub(super) fn resolve_relative_instant(&self, text: &str) -> Result<Option<Typed>> {
-        let day_count = match text.to_ascii_lowercase().as_str() {
-            "now" => return self.call_function("now", Vec::new()).map(Some),
-            "yesterday" => -1,
-            "today" => 0,
-            "tomorrow" => 1,
-            _ => return Ok(None),
+        let day_count = match parse_relative_instant(text) {
+            Some(RelativeInstant::Now) => return self.call_function("now", Vec::new()).map(Some),
+            Some(RelativeInstant::DaysAfterToday(day_count)) => day_count,
+            None => return Ok(None),
         };
         let today = self.call_function("current_date", Vec::new())?;
         self.compute_arithmetic(today, Operator::Plus, Typed::from_scalar(day_count)).map(Some)

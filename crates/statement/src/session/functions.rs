@@ -11,7 +11,9 @@ use rumordb_catalog::{
     CatalogTable, CatalogView, FUNCTION_NAME_SUFFIX, FUNCTION_TEXT_PREFIX, NewRelation,
     RelationName, SchemaPrivilege, TEMPORARY_SCHEMA_PREFIX, TableDefinition, ViewQuery,
 };
-use rumordb_sql::{FunctionBody, ResultColumn, SqlFunction, TimeZone, parse_text_in_zone};
+use rumordb_sql::{
+    FunctionBody, ResultColumn, SqlFunction, TimeZone, parse_text_in_zone, refuse_relative_literals,
+};
 use rumordb_types::{ColumnType, Distribution, SqlError, SqlResult, SqlState};
 
 use super::Session;
@@ -183,17 +185,25 @@ impl Session {
     }
 }
 
-/// Fails if a default or the `RETURN` body of `function` has one of `instant_literals` without an offset.
-/// PostgreSQL parses those in the time zone of the creation, and each call would use its own.
+/// Fails if a default or the `RETURN` body of `function` has one of `instant_literals` without an offset,
+/// or one such as `'now'`. PostgreSQL parses those at the creation, and each call would use its own zone and time.
 fn check_instant_literals(
     function: SqlFunction,
     instant_literals: &HashSet<String>,
 ) -> SqlResult<()> {
     let defaults = function.parameters.iter().filter_map(|known| known.default.as_ref());
+    let copy_literals = || Ok(instant_literals.clone());
+    defaults.clone().try_for_each(|default| refuse_relative_literals(default, copy_literals))?;
     let body = match &function.body {
         _ if function.has_string_body => None,
-        FunctionBody::Scalar(expression, _) => Some(expression.to_string()),
-        FunctionBody::Table(query, _) => Some(query.to_string()),
+        FunctionBody::Scalar(expression, _) => {
+            refuse_relative_literals(expression, copy_literals)?;
+            Some(expression.to_string())
+        }
+        FunctionBody::Table(query, _) => {
+            refuse_relative_literals(query, copy_literals)?;
+            Some(query.to_string())
+        }
     };
     let text = defaults.map(ToString::to_string).chain(body).join(" ");
     let zones = [TimeZone::UTC, TimeZone::Fixed(3600)];

@@ -61,7 +61,7 @@ impl QueryContext {
     fn add_offsets_to_expression(
         &self,
         expression: ast::Expr,
-        build_query: impl FnOnce(String) -> String,
+        build_query: impl Fn(String) -> String,
     ) -> SqlResult<Option<ast::Expr>> {
         add_offsets_to_literals(expression, self.settings.get_time_zone(), |expression| {
             self.list_instant_literals(parser::parse_query(&build_query(format_expression(

@@ -1,0 +1,17 @@
+# A view evaluated the literal `'now'` at each read
+
+**Found by:** an independent test of query results (by a model).
+
+**Symptom.** A view with `sold_at <= 'now'` showed later rows. PostgreSQL stores the time of the definition.
+
+**Cause.** A definition is stored as text, and the binder turns that literal into `now()`.
+
+**Fix.** The binder records such literals, and a view, a default, a `CHECK` and the parsed parts of a function refuse them with `0A000`. The cast of a typed text, and a function's string body, read the time at each use, as in PostgreSQL.
+
+**Rejected.** Storing the time, as PostgreSQL does, would silently freeze each such view at its next `CREATE OR REPLACE`, and make equal concurrent definitions differ.
+
+**Failed.** The first version refused a view with the label `'today'` that called a function with the date `'today'` in its string body. The literals of such a body are no longer recorded.
+
+**Cost.** A script that creates such a definition must use `now()` or `current_date`. Stored definitions keep their meaning, also in a restore.
+
+**Tests.** `sql/test_relative_time_literals.py`.
