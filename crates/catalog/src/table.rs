@@ -227,6 +227,13 @@ impl CatalogTable {
 }
 
 impl Catalog {
+    /// Returns the last owner of `table` or of its replacement, also if that has been dropped and purged.
+    pub fn find_last_owner(&self, table: &CatalogTable) -> Option<RoleId> {
+        let last = self.resolve_last_copy(table.privilege_id);
+        last.or_else(|| self.resolve_created_table(table.original_id))
+            .map_or(table.owner, |last| last.owner)
+    }
+
     /// Returns the current state of the table `id`, except for `view`.
     pub(super) fn resolve_table(&self, id: TableId, creation: &Creation) -> Option<CatalogTable> {
         let (definition, schema_name) = creation.entry.get_definition()?;

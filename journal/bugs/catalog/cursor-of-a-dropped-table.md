@@ -6,9 +6,13 @@
 
 **Cause.** The check of further rows used the owner at the `DECLARE` for a table that the catalog no longer has.
 
-**Fix.** It uses the last owner, which the recycle bin records.
+A suspended portal of a write with `RETURNING` also returned the rest of its rows after a `REVOKE`, because only the reads of a query were checked again.
 
-**Open.** After a purge, no record of the last owner exists. Denying all such cursors would break an owner that drops its own table and goes on fetching, as PostgreSQL allows. A suspended portal of `INSERT ... RETURNING` also
-returns the rest of its inserted rows after a `REVOKE`, because only the reads of a query are checked again. Neither returns a row that the role could not read when its statement began.
+**Fix.** The check uses the last owner, which `Catalog::find_last_owner` resolves from the creations and alterations. The catalog keeps those also after a purge.
+The target of a write that returns rows counts as one of its reads.
 
-**Tests.** `catalog/test_cursors_of_dropped_tables.py`, with expected failures for the open cases.
+**Wrong guess.** The first fix took the owner from the recycle bin, and assumed that no record exists after a purge.
+
+**Cost.** Each `FETCH` from a dropped table resolves that table again. Pruning the catalog's history must keep the owners of dropped tables while their cursors are open.
+
+**Tests.** `catalog/test_cursors_of_dropped_tables.py`.

@@ -19,6 +19,7 @@ use crate::plan::{ConflictAction, PlanKind};
 use crate::principal::Principal;
 
 /// The privileges that a query needs while it returns rows.
+#[derive(Clone, Default)]
 pub struct QueryReads {
     /// The roles that read a system table which only superusers may read.
     system_readers: Vec<Principal>,
@@ -101,6 +102,14 @@ impl Session {
         Ok(())
     }
 
+    /// Adds `table`, whose rows the `RETURNING` clause of a write shows, to [`Self::take_query_reads`].
+    pub(super) fn record_returned_table(&mut self, table: &Arc<CatalogTable>) {
+        let principal = self.get_principal().clone();
+        let reads = Arc::make_mut(self.query_reads.get_or_insert_default());
+        reads.named.push(table.clone());
+        reads.tables.push((table.clone(), principal));
+    }
+
     /// Returns what the last query of the last statement reads, if that statement has run one.
     pub fn take_query_reads(&mut self) -> Option<Arc<QueryReads>> {
         self.query_reads.take()
@@ -115,15 +124,13 @@ impl Session {
             let is_same = |other: &&Arc<CatalogTable>| other.privilege_id == table.privilege_id;
             let current = (catalog.find_relation(&table.name).filter(is_same))
                 .or_else(|| catalog.list_tables().find(is_same));
-            match (current, catalog.find_retired_generation(table.schema.id)) {
-                (Some(current), _) => Cow::Borrowed(current),
-                // The recycle bin has the last owner of a dropped table.
-                (None, Some(retired)) => {
+            match current {
+                Some(current) => Cow::Borrowed(current),
+                None => {
                     let mut dropped = table.clone();
-                    dropped.owner = retired.get_relation().owner;
+                    dropped.owner = catalog.find_last_owner(table);
                     Cow::Owned(dropped)
                 }
-                (None, None) => Cow::Borrowed(table),
             }
         })
     }

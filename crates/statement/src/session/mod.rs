@@ -146,6 +146,8 @@ pub struct Session {
     transaction: Transaction,
     scope: TransactionScope,
     cursors: cursor::Cursors,
+    /// Whether the running statement is one of several in a query string.
+    pub is_in_implicit_block: bool,
     query_reads: Option<Arc<QueryReads>>,
     read_set: ReadSet,
     /// The arrival of the latest message from the client.
@@ -201,6 +203,7 @@ impl Session {
             transaction: Transaction::default(),
             scope: TransactionScope::default(),
             cursors: cursor::Cursors::default(),
+            is_in_implicit_block: false,
             query_reads: None,
             read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
             message_time: DateTime::UNIX_EPOCH,
@@ -247,6 +250,11 @@ impl Session {
             let mutation_count = self.transaction.writes.get_mutation_count();
             let savepoint = matches!(plan.kind, PlanKind::Ddl(_)).then(|| self.create_savepoint());
             let result = self.execute_plan(&plan, &arguments).await;
+            if let Ok(Outcome::Rows(_)) = result
+                && let Some((table, _)) = find_write_target(&plan.kind)
+            {
+                self.record_returned_table(table);
+            }
             if result.is_ok() && audit::is_audited(&plan.kind) {
                 Box::pin(self.audit_statement(plan.clone(), mutation_count)).await?;
             }
@@ -376,7 +384,7 @@ impl Session {
 }
 
 /// Returns the table that `plan` writes, and whether the statement reads stored rows first.
-fn find_write_target(plan: &PlanKind) -> Option<(&CatalogTable, bool)> {
+fn find_write_target(plan: &PlanKind) -> Option<(&Arc<CatalogTable>, bool)> {
     match plan {
         PlanKind::Insert(insert) => {
             let has_query = matches!(insert.source, InsertSource::Query { .. });
