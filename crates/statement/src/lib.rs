@@ -31,7 +31,9 @@ pub use copy::{CopyDecoder, CopyFormat, CopyInPlan, Encoding, Force};
 pub use message_memory::{MessageMemory, MessageShare};
 pub use node::{Node, NodeConfig, VerifierBuilder};
 pub use parser::syntax::TableName;
-pub use parser::{FetchStatement, PreparedCommand, TransactionStatement};
+pub use parser::{
+    FetchStatement, PreparedCommand, TransactionStatement, starts_with_copy_from_stdin,
+};
 pub use plan::check::describe_checks;
 pub use plan::query::QueryContext;
 pub use plan::{

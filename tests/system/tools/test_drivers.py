@@ -194,8 +194,13 @@ def test_batch_job_lists_the_value_that_it_has_not_seen(
     ]
 
 
+def test_qualified_operator_precedes_a_quantifier(shared_connection):
+    query = """SELECT 1 OPERATOR(pg_catalog.=) ANY (ARRAY[1, 2]), 1 OPERATOR(pg_catalog.<>) ALL (SELECT 1),
+                      1 + 1 OPERATOR(>=) SOME (ARRAY[2])"""
+    assert shared_connection.execute(query).fetchall() == [(True, False, True)]
+
+
 @requires_pg_dump
-@pytest.mark.xfail(strict=True, reason="OPERATOR(pg_catalog.=) before ANY is a syntax error")
 def test_pg_dump_selects_one_table(cluster):
     cluster.run_statements(CREATE_ORDERS, "CREATE TABLE notes (id int)")
     arguments = ["pg_dump", "--table", "orders", cluster.nodes[0]["dsn"]]

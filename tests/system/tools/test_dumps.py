@@ -63,6 +63,42 @@ def test_import_keeps_the_rows_of_tables_after_a_refused_one_control(start_clust
     check_import_keeps_supported_tables(start_cluster, postgres_dsn, "timestamp")
 
 
+@pytest.mark.parametrize(
+    ("refused_copy", "expected_error"),
+    [
+        ("COPY public.audit (id) FROM stdin", "does not exist"),
+        ("COPY items FROM STDIN WITH (unknown_option)", "unknown_option"),
+        ("BEGIN; SELECT 1 / 0; COPY items FROM stdin", "current transaction is aborted"),
+        ("COPY items FROM stdin", "invalid input syntax"),
+    ],
+    ids=["missing_table", "option", "failed_transaction", "control"],
+)
+def test_psql_skips_the_rows_of_a_refused_copy(start_cluster, refused_copy, expected_error):
+    cluster = start_cluster(1)
+    cluster.run_statements("CREATE TABLE items (id int PRIMARY KEY)")
+    script = f"{refused_copy};\nit's a row\n\\.\nROLLBACK;\nCOPY items FROM stdin;\n1\n2\n\\.\n"
+    result = subprocess.run(
+        [find_program("psql"), "-X", cluster.nodes[0]["dsn"]],
+        input=script,
+        capture_output=True,
+        text=True,
+        timeout=120,
+        check=False,
+    )
+    assert expected_error in result.stderr
+    assert fetch_rows(cluster.connect(), "SELECT id FROM items ORDER BY id") == [(1,), (2,)]
+
+
+def test_plain_dump_keeps_the_rows_of_tables_after_a_refused_one(start_cluster, postgres_dsn):
+    cluster = start_cluster(1)
+    with psycopg.connect(postgres_dsn, autocommit=True) as source:
+        source.execute("""
+            CREATE TABLE audit AS SELECT point(n, n) AS position FROM generate_series(1, 100000) n;
+            CREATE TABLE items AS SELECT generate_series(1, 10) AS id""")
+    assert 'audit" does not exist' in copy_database(postgres_dsn, cluster.nodes[0]["dsn"]).stderr
+    assert fetch_value(cluster.connect(), "SELECT count(*) FROM items") == 10
+
+
 def check_increment_under_range_check(start_cluster, postgres_dsn, is_imported):
     cluster = start_cluster(1)
     setup = "CREATE TABLE accounts (id int PRIMARY KEY, balance numeric(10, 2) CHECK (balance >= 0)); INSERT INTO accounts VALUES (1, 10)"
@@ -127,9 +163,23 @@ def check_view_is_restored(start_cluster, postgres_dsn, query):
 WINDOW_QUERY = "SELECT id, sum(price) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING {}) AS total FROM items"
 
 
-@pytest.mark.xfail(strict=True, reason="the definition has the parser's internal form")
 def test_dumped_view_with_a_frame_exclusion_is_restored(start_cluster, postgres_dsn):
     check_view_is_restored(start_cluster, postgres_dsn, WINDOW_QUERY.format("EXCLUDE CURRENT ROW"))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, sum(price) OVER (ROWS BETWEEN (1) PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE TIES) FROM items WHERE id = 1",
+        "SELECT id, sum(price) OVER w FROM items WINDOW w AS (PARTITION BY id > 0 ORDER BY id DESC, price GROUPS 1 PRECEDING EXCLUDE GROUP)",
+        "SELECT id, count(*) FROM items GROUP BY DISTINCT ROLLUP (id), ROLLUP (id)",
+        "SELECT shared.id FROM items a JOIN items b USING (id, price) AS shared",
+        """SELECT id, price AS "EXCLUDE TIES", ', "USING AS", a)' AS label FROM items""",
+    ],
+    ids=["unordered_frame", "named_window", "distinct_grouping", "join_alias", "control"],
+)
+def test_dumped_view_with_a_rewritten_clause_is_restored(start_cluster, postgres_dsn, query):
+    check_view_is_restored(start_cluster, postgres_dsn, query)
 
 
 def test_dumped_view_with_a_frame_exclusion_is_restored_control(start_cluster, postgres_dsn):

@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use pgwire::messages::PgWireFrontendMessage;
+use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use rumordb_statement::{
     Argument, BlockState, Outcome, PreparedStatement, Session, Settings, TransactionStatement,
-    add_location,
+    add_location, starts_with_copy_from_stdin,
 };
 use rumordb_types::{SqlError, SqlState};
 
@@ -66,6 +67,8 @@ pub struct Connection {
     reported_settings: Option<Arc<Settings>>,
     /// True between an error in the extended protocol and the next `Sync`.
     is_skipping_to_sync: bool,
+    /// True from a `COPY ... FROM STDIN` of psql until its `CopyInResponse`.
+    pub(super) has_unrequested_copy_data: bool,
 }
 
 impl Connection {
@@ -85,6 +88,7 @@ impl Connection {
             namespace: Namespace::default(),
             reported_settings: None,
             is_skipping_to_sync: false,
+            has_unrequested_copy_data: false,
         }
     }
 
@@ -138,6 +142,10 @@ impl Connection {
                     self.metrics.record_error(error.state);
                     self.session.fail_transaction();
                     self.write_notices()?;
+                    // Otherwise psql would run the rows in its script as SQL, and lose the next statement.
+                    if std::mem::take(&mut self.has_unrequested_copy_data) {
+                        self.transport.write_message(CopyInResponse::new(0, 0, Vec::new()))?;
+                    }
                     let view = self.session.get_node().replication.get_view();
                     self.transport.write_error("ERROR", view.qualify_error(error))?;
                     self.flush_output().await?;
@@ -285,9 +293,13 @@ impl Connection {
 
     async fn run_simple_query(&mut self, sql: String) -> ProtocolResult<()> {
         self.start_statement();
+        self.has_unrequested_copy_data = self.session.get_settings().get_application_name()
+            == "psql"
+            && starts_with_copy_from_stdin(&sql);
         let splitting = self.session.split_query(sql);
         let (sql, statements) = self.interruptions.run_step(&mut self.transport, splitting).await?;
         let (mut last_tag, statement_count) = (None, statements.len());
+        self.session.is_in_implicit_block = statement_count > 1;
         for (index, lexed) in statements.into_iter().enumerate() {
             if let Some(tag) = last_tag.take() {
                 self.write_completion(tag)?;
@@ -321,6 +333,7 @@ impl Connection {
     }
 
     async fn send_ready_for_query(&mut self) -> ProtocolResult<()> {
+        self.session.is_in_implicit_block = false;
         self.session.end_local_client();
         self.session.report_idle_state();
         if !self.session.is_in_transaction_block() {

@@ -203,6 +203,7 @@ impl Connection {
     async fn receive_copy_data(&mut self, plan: &CopyInPlan) -> ProtocolResult<String> {
         let (code, column_count) = (i8::from(plan.is_binary()), plan.get_column_count());
         let column_codes = vec![code.into(); column_count];
+        self.has_unrequested_copy_data = false;
         self.transport.write_message(CopyInResponse::new(
             code,
             column_count as i16,

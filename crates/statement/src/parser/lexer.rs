@@ -55,6 +55,24 @@ pub fn split_statements(sql: &str) -> SqlResult<Vec<LexedStatement>> {
     Ok(statements)
 }
 
+/// Returns whether the first statement of `sql`, which can be invalid, is a `COPY ... FROM STDIN`.
+pub fn starts_with_copy_from_stdin(sql: &str) -> bool {
+    let mut texts = iterate_token_ranges(sql).map(|range| &sql[range]);
+    // The query of a `COPY ... TO` has a `FROM` of its own.
+    texts.next().is_some_and(|text| is_one_of(text, &["copy"]))
+        && texts.next().is_some_and(|text| text != "(")
+        && texts
+            .find(|text| is_one_of(text, &["from", "to", ";"]))
+            .is_some_and(|text| is_one_of(text, &["from"]))
+        && texts.next().is_some_and(|text| is_one_of(text, &["stdin"]))
+}
+
+/// Iterates over the byte ranges of the tokens of `sql`, up to the first invalid one.
+pub(super) fn iterate_token_ranges(sql: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut lexer = Lexer { sql, position: 0, token_count: 0 };
+    std::iter::from_fn(move || Some(lexer.read_token().ok()??.range))
+}
+
 struct Lexer<'a> {
     sql: &'a str,
     position: usize,

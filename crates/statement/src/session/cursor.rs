@@ -98,7 +98,7 @@ impl Session {
         query: &Arc<ast::Statement>,
         arguments: &Arguments,
     ) -> SqlResult<Outcome> {
-        if !is_holdable {
+        if !is_holdable && !self.is_in_implicit_block {
             self.check_transaction_block_is_open("DECLARE CURSOR")?;
         }
         if self.cursors.0.contains_key(name) {

@@ -157,7 +157,7 @@ impl Settings {
     }
 
     /// Returns `application_name`, truncated to PostgreSQL's 63 bytes.
-    pub(crate) fn get_application_name(&self) -> &str {
+    pub fn get_application_name(&self) -> &str {
         let name = self.values.get("application_name").map_or("", String::as_str);
         &name[..name.floor_char_boundary(63)]
     }

@@ -41,7 +41,7 @@ impl NameScope {
         view: &CatalogView,
         columns: &[ColumnSpecification],
     ) -> SqlResult<String> {
-        let text = self.format_view_sources(view)?;
+        let text = parser::restore_marked_clauses(&self.format_view_sources(view)?);
         Ok(if has_other_names(view, columns)? {
             rename_query_columns(&text, columns)
         } else {
