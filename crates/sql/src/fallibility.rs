@@ -40,8 +40,11 @@ pub fn can_fail(expression: &Expr, schema: &DFSchema) -> bool {
 /// Like [`can_fail`], for the root of `expression` without its operands.
 pub(crate) fn can_operation_fail(expression: &Expr, schema: &DFSchema) -> bool {
     match (expression, match_arithmetic(expression)) {
+        // The quotient of a float or an interval can be out of range.
         (_, Some((_, Operator::Divide | Operator::Modulo, divisor))) => {
             !divisor.as_literal().is_some_and(is_positive)
+                || !(expression.get_type(schema))
+                    .is_ok_and(|data_type| data_type.is_integer() || data_type.is_decimal())
         }
         (Expr::Negative(_), _) | (_, Some(_)) => {
             !expression.get_type(schema).is_ok_and(|data_type| data_type.is_decimal())
