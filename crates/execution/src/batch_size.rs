@@ -16,6 +16,7 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::window::StandardWindowExpr;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
@@ -26,6 +27,7 @@ use rumordb_sql::{
     MAX_UNRESERVED_SIZE, RowSlice, check_allocation, compute_in_slices, split_by_size, wrap_error,
 };
 
+use crate::batch::BATCH_ROW_COUNT;
 use crate::substring_search::evaluate_like;
 use crate::yield_periodically;
 
@@ -34,6 +36,9 @@ pub const SMALL_CONSTANT_SIZE: usize = MAX_UNRESERVED_SIZE / 8192;
 
 /// The part of a value that a window function may copy without a check. The input is then of similar size.
 const SMALL_WINDOW_VALUE_SIZE: usize = 2048;
+
+/// An aggregate checks its memory after each batch, of which it can make a group for each row and grouping set.
+const MAX_GROUPING_SETS_PER_FULL_BATCH: usize = 16;
 
 /// Evaluates `expression` for `batch`, in slices if its intermediate values are large.
 pub fn evaluate_expression(
@@ -201,6 +206,11 @@ pub struct SliceExec {
 #[derive(Clone, Debug)]
 enum Growth {
     Expressions(ValueSize),
+    /// A row is repeated for each grouping set, so a slice has at most `max_row_count`.
+    GroupingSets {
+        size: ValueSize,
+        max_row_count: usize,
+    },
     /// A row is repeated for each element of the longest of the lists with `list_indices`.
     Unnest {
         list_indices: Arc<[usize]>,
@@ -223,6 +233,16 @@ impl Growth {
         let rows = 0..batch.num_rows();
         match self {
             Self::Expressions(size) => size.split_batch(batch),
+            &mut Self::GroupingSets { size, max_row_count } => {
+                let divide_slice = |slice: RowSlice| {
+                    (0..slice.row_count).step_by(max_row_count).map(move |start| RowSlice {
+                        offset: slice.offset + start,
+                        row_count: max_row_count.min(slice.row_count - start),
+                        ..slice
+                    })
+                };
+                size.split_batch(batch).into_iter().flat_map(divide_slice).collect()
+            }
             Self::Unnest { list_indices } => split_by_size(
                 rows.map(|row| sum_texts(row) * count_elements(batch, list_indices, row)),
             ),
@@ -308,6 +328,13 @@ impl SliceExec {
             let copies_into_all_rows =
                 plan.is::<WindowAggExec>() || largest_size > SMALL_WINDOW_VALUE_SIZE;
             Some(Growth::Window { largest_size, row_count: copies_into_all_rows.then_some(0) })
+        } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>()
+            && let set_count = aggregate.group_expr().groups().len()
+            && set_count > MAX_GROUPING_SETS_PER_FULL_BATCH
+        {
+            let max_row_count =
+                (MAX_GROUPING_SETS_PER_FULL_BATCH * BATCH_ROW_COUNT).div_ceil(set_count);
+            Some(Growth::GroupingSets { size, max_row_count })
         } else {
             size.is_growing().then_some(Growth::Expressions(size))
         };
