@@ -116,3 +116,58 @@ def test_all_coordinators_join_the_dimensions_in_the_same_order(start_cluster):
         for index in range(NODE_COUNT)
     }
     assert len(scans) == 1, scans
+
+
+def test_first_queries_of_other_coordinators_share_the_executions_of_a_known_scan(cluster):
+    """A coordinator's first query used to run by itself, so a large cluster shared nothing for minutes."""
+    connections = [connect_with_token(cluster, index) for index in REGION_INDEXES * 2]
+    barrier, thresholds = threading.Barrier(4, timeout=60), itertools.count()
+
+    def run_query(connection, query):
+        barrier.wait()
+        return compare_with_scan(connection, query)
+
+    def shares_first_query():
+        query = f"SELECT sum({AMOUNT}) FROM {JOIN} WHERE s.store_id <> {next(thresholds)}"
+        compare_with_scan(connections[0], query)
+        node_counts = pool.map(
+            run_query, [connections[index] for index in (1, 2, 0, 3)], [query] * 4
+        )
+        return 1 in list(node_counts)[:2]
+
+    with ThreadPoolExecutor(4) as pool:
+        wait_until(shares_first_query, 120, "a coordinator's first query has shared an execution")
+
+
+def test_sessions_that_write_share_executions_and_read_their_writes(cluster):
+    connections = [connect_with_token(cluster, index) for index in REGION_INDEXES * 4]
+    barrier, sale_ids = (
+        threading.Barrier(len(connections), timeout=60),
+        itertools.count(SALE_COUNT + 1),
+    )
+    query = (
+        f"SELECT s.store_id, count(*), sum({AMOUNT}) FROM {JOIN} WHERE s.store_id >= 100 GROUP BY 1"
+    )
+    sale_counts = [0] * len(connections)
+
+    def write_and_query(index):
+        connection = connections[index]
+        barrier.wait()
+        connection.execute(f"INSERT INTO sales VALUES ({next(sale_ids)}, 1, {100 + index}, 1)")
+        sale_counts[index] += 1
+        assert (100 + index, sale_counts[index], sale_counts[index]) in fetch_rows(
+            connection, query
+        )
+        return fetch_value(
+            connection, "SELECT count(*) FROM system.last_query WHERE cpu_seconds > 0"
+        )
+
+    def count_shared_queries():
+        return list(pool.map(write_and_query, range(len(connections)))).count(1)
+
+    with ThreadPoolExecutor(len(connections)) as pool:
+        wait_until(
+            lambda: min(count_shared_queries() for _ in range(5)) >= 2,
+            120,
+            "several queries share an execution in each of five rounds",
+        )

@@ -5,6 +5,9 @@
 //! scan's hash selects, its *delegate* (`service`). That node runs the scan once for all queries that are
 //! waiting (`queue`), at a cut that includes each of theirs. That cut becomes the cut of each query (I4, I5).
 //!
+//! Only readable commits are shared. A query whose cut has others, which are its own writes, gets an execution
+//! of its own if no other such query has one. Otherwise it waits until those are readable, and then shares.
+//!
 //! No result is kept, and no query joins an execution that has already started. After any failure, the
 //! coordinator runs the query itself.
 
@@ -66,6 +69,15 @@ impl<T: Copy> ScanMap<T> {
         self.0.lock().get(&hash).copied()
     }
 
+    /// Returns the value of `hash`, or inserts `value` and returns `None`.
+    fn get_or_insert_value(&self, hash: u64, value: T) -> Option<T> {
+        let existing = self.get_value(hash);
+        if existing.is_none() {
+            self.insert_value(hash, value);
+        }
+        existing
+    }
+
     fn insert_value(&self, hash: u64, value: T) {
         let mut values = self.0.lock();
         if values.len() >= MAX_SCAN_COUNT {
@@ -91,14 +103,6 @@ impl Default for DelegationHistory {
 }
 
 impl DelegationHistory {
-    /// Returns whether the scan with `hash` has occurred before and had a small result, and records it.
-    fn record_scan(&self, hash: u64) -> bool {
-        self.scans.get_value(hash).unwrap_or_else(|| {
-            self.scans.insert_value(hash, true);
-            false
-        })
-    }
-
     /// Returns whether `cut` has only commits that a node of this region has found readable. Any other
     /// could delay or fail the queries of other sessions.
     fn is_readable(&self, executor: &Executor, cut: &Cut) -> bool {
@@ -136,7 +140,11 @@ pub async fn delegate_scan(
     let scan = MergedScan::from_graph(graph)?;
     let (history, hash) =
         (executor.get_node_state::<DelegationHistory>(), hash_bytes(&scan.encoded_scan));
-    if !history.record_scan(hash) || !history.is_readable(executor, &read_plan.cut) {
+    let is_small = history.scans.get_or_insert_value(hash, true);
+    let is_readable = history.is_readable(executor, &read_plan.cut);
+    // The delegate may read from replicas that this node cannot reach.
+    let lacks_replicas = read_plan.replicas.iter().any(|replicas| replicas.len() == 1);
+    if is_small == Some(false) || lacks_replicas && !is_readable {
         return None;
     }
     let has_combiner = graph.stages[0].combiner.is_some();
@@ -144,6 +152,8 @@ pub async fn delegate_scan(
         encoded_scan: scan.encoded_scan.clone(),
         cut: executor.get_replication().compact_cut(&read_plan.cut),
         options: ExecutionOptions { worker_count: scan.worker_count, has_combiner, share },
+        is_new: is_small.is_none(),
+        is_readable,
     };
     let delegates = executor.rank_region_nodes(read_plan, hash);
     let (cut, groups, nodes) = match call_delegates(executor, delegates, &request).await? {
@@ -157,14 +167,15 @@ pub async fn delegate_scan(
     let cut = executor.get_replication().expand_cut(&cut).ok()?;
     // The delegate omits a commit that it knows to be void.
     cut.vector.covers(&read_plan.cut.vector).then_some(())?;
-    // The delegate may have read from replicas that this node cannot reach.
-    if read_plan.replicas.iter().any(|replicas| replicas.len() == 1) {
+    if lacks_replicas {
         tokio::time::timeout(GOSSIP_TIMEOUT, wait_until_readable(executor, &cut)).await.ok()?;
     }
     let graph = decode_batch(&groups).and_then(|groups| scan.substitute_groups(graph, &groups));
     let graph =
         graph.inspect_err(|error| tracing::debug!(%error, "cannot use a merged scan")).ok()?;
-    history.record_cut(&cut);
+    if is_readable {
+        history.record_cut(&cut);
+    }
     let stages = vec![StageMetrics { nodes, ..StageMetrics::default() }];
     Some(DelegatedQuery {
         graph,
