@@ -82,6 +82,21 @@ impl TaskEnvironment {
         self.split_filter.get().cloned()
     }
 
+    /// Returns the node of the slow attempt, if this one is a hedge that has waited for an idle node.
+    pub fn get_hedged_node(&self) -> Option<NodeId> {
+        self.assignment.hedged_node
+    }
+
+    /// Returns the same if most other tasks of the stage have ended within a few round trips.
+    pub fn get_short_straggler(&self) -> Option<NodeId> {
+        self.assignment.short_straggler
+    }
+
+    /// Returns whether this node coordinates the query.
+    pub fn is_coordinated_locally(&self) -> bool {
+        self.assignment.coordinator == self.executor.get_node_id()
+    }
+
     /// Returns the executor of this node.
     pub fn get_executor(&self) -> &Arc<Executor> {
         &self.executor

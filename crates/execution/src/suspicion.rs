@@ -49,8 +49,14 @@ impl SuspectedNodes {
 impl Executor {
     /// Probes `node` at growing intervals, and returns once it fails to answer.
     pub async fn wait_until_silent(&self, node: NodeId) {
+        self.wait_for_silence(node, SILENCE_TIMEOUT).await;
+    }
+
+    /// Does the same, and gives each probe at least `min_timeout`.
+    pub async fn wait_for_silence(&self, node: NodeId, min_timeout: Duration) {
+        let timeout = min_timeout.max(SILENCE_TIMEOUT);
         let (probe, start_time) = (|| probe_node(self.get_network(), node, None), Instant::now());
-        while let Ok(Ok(())) = tokio::time::timeout(SILENCE_TIMEOUT, probe()).await {
+        while let Ok(Ok(())) = tokio::time::timeout(timeout, probe()).await {
             tokio::time::sleep(SILENCE_TIMEOUT + start_time.elapsed() / 2).await;
         }
     }

@@ -60,6 +60,10 @@ pub struct TaskAssignment {
     pub kind: TaskKind,
     /// The node of the slow attempt, if this one is a hedge.
     pub hedged_node: Option<NodeId>,
+    /// The same for the hedge of a short stage, which waits for no idle node. It follows the [`TaskRequest`] in
+    /// its message, where protocol version 8 ignores it.
+    #[serde(skip)]
+    pub short_straggler: Option<NodeId>,
     pub inputs: Vec<StageInput>,
     /// The key outputs that the task reads, if they are complete.
     pub key_inputs: Vec<(KeySource, StageInput)>,
@@ -109,8 +113,12 @@ pub fn encode_read_plan(executor: &Executor, read_plan: &ReadPlan) -> Bytes {
 
 /// The handler of [`crate::protocol::TASK_SERVICE`].
 pub async fn serve_task(executor: Arc<Executor>, request: Bytes) -> Bytes {
-    encode_message(&match decode_message(&request) {
-        Ok(request) => run_request(executor, request).await,
+    let message = decode_message(&request).or_else(|_| Ok((decode_message(&request)?, None)));
+    encode_message(&match message {
+        Ok((TaskRequest { assignment, stage }, short_straggler)) => {
+            let assignment = TaskAssignment { short_straggler, ..assignment };
+            run_request(executor, TaskRequest { assignment, stage }).await
+        }
         Err(error) => AttemptFailure::Refused(error).into(),
     })
 }
@@ -147,7 +155,8 @@ pub async fn call_task_service(
     node: NodeId,
     request: TaskRequest,
 ) -> TaskReply {
-    request_task_reply(executor, node, TASK_SERVICE, encode_message(&request)).await
+    let message = encode_message(&(&request, request.assignment.short_straggler));
+    request_task_reply(executor, node, TASK_SERVICE, message).await
 }
 
 /// Calls a `service` whose response is a [`TaskReply`], and counts both messages in its report.

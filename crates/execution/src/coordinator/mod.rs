@@ -365,6 +365,7 @@ impl Coordinator {
                 None => TaskKind::Ordinary,
             },
             hedged_node: self.scheduler.find_hedged_node(task, attempt),
+            short_straggler: self.scheduler.find_short_straggler(task, attempt),
             inputs: self.build_inputs(dispatch)?,
             key_inputs: stage
                 .key_sources

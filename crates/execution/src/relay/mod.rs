@@ -121,6 +121,7 @@ pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
             task_index: 0,
             partitions: Vec::new(),
             hedged_node: None,
+            short_straggler: None,
             kind: TaskKind::Ordinary,
             inputs: vec![StageInput { stage: stage_index, kind, share: 0, sources }],
             key_inputs: Vec::new(),

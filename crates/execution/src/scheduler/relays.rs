@@ -49,6 +49,13 @@ impl Scheduler {
         (is_hedged && reason != Some(Lateness::ShortStraggler)).then_some(first.node)
     }
 
+    /// Returns the same if `attempt` is the hedge of a short stage.
+    pub fn find_short_straggler(&self, task: TaskId, attempt: AttemptId) -> Option<NodeId> {
+        let (first, later) = self.get_task(task).attempts.split_first()?;
+        let reason = later.iter().find(|other| other.id == attempt)?.hedge_reason;
+        (reason == Some(Lateness::ShortStraggler)).then_some(first.node)
+    }
+
     /// Returns whether `node` is neither suspected nor slow.
     pub fn is_reliable(&self, node: NodeId) -> bool {
         self.liveness.is_responsive(node) && !self.slow_nodes.contains(&node)

@@ -1,6 +1,8 @@
 //! Finds the rows of a segment whose contribution to a view can differ between two cuts.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::buffer::ScalarBuffer;
 use itertools::Itertools;
@@ -36,6 +38,8 @@ const MAX_LATER_KEY_COUNT: usize = 512;
 /// Finding a key in a stored dictionary costs as much as searching this many rows, and so does
 /// correcting a row, which is read from several columns.
 const SEARCHED_ROWS_PER_READ: usize = 2048;
+/// Building the slopes of all keys for one row costs as much as searching this many.
+const SEARCHED_ROWS_PER_BUILT_ROW: usize = 24;
 
 /// The affected rows of one segment.
 #[derive(Default)]
@@ -60,6 +64,10 @@ pub(super) struct RowFinder<'a> {
     pub distinct_keys: Vec<GroupTable>,
     /// The cost so far of the shifts of uncovered keys, in searched rows.
     pub search_cost: usize,
+    /// Whether the replacement of the current partial aggregate will make its searches needless.
+    pub is_temporary: bool,
+    /// The number of rows that searches have compared since the previous segment.
+    pub compared_row_count: Cell<usize>,
 }
 
 /// What a search has found: ascending rows, with the key of each.
@@ -68,6 +76,9 @@ pub(super) type FoundRows = Vec<(u32, i64)>;
 impl RowFinder<'_> {
     /// Returns, for each member of `matched`, the rows that differ by more than the shift of a covered
     /// key. Returns `None` if that would cost too much.
+    ///
+    /// Searches for uncovered keys delay a replacement that is due. So they take turns with it at the lock
+    /// of the view, start no index, and together cost no more than that build.
     pub async fn find_affected_rows(
         &mut self,
         MatchedPartial { partial, parts }: &MatchedPartial,
@@ -80,6 +91,19 @@ impl RowFinder<'_> {
         }
         let shifted_keys = self.shifts.iter().map(|&(hash, _)| hash);
         let uncovered_keys = shifted_keys.filter(|&hash| !partial.covers_key(hash)).collect_vec();
+        self.is_temporary = !uncovered_keys.is_empty()
+            && partial.needs_replacement()
+            && count_rows(parts) > MAX_UNLOCKED_SEARCHED_ROW_COUNT;
+        if self.is_temporary {
+            let budget = (SEARCHED_ROWS_PER_BUILT_ROW * count_rows(parts))
+                .saturating_sub(partial.members.search_cost.load(Relaxed));
+            let read_count = budget / SEARCHED_ROWS_PER_READ;
+            let key_count = uncovered_keys.len() * parts.len();
+            if !self.is_locked || read_count <= key_count {
+                return Ok(None);
+            }
+            max_row_count = max_row_count.min(read_count - key_count);
+        }
         let (mut hashes, mut lists) = (self.changed_keys.to_vec(), Vec::new());
         let mut later_hashes = vec![Vec::new(); hashes.len()];
         if let Some(output) = self.compiled.affine_output.filter(|_| !uncovered_keys.is_empty()) {
@@ -100,9 +124,14 @@ impl RowFinder<'_> {
                 max_row_count,
             )?;
             let row_count = list.as_ref().map_or(max_row_count, |list| list.rows.len());
+            let read_cost = SEARCHED_ROWS_PER_READ * (uncovered_keys.len() + row_count);
             if !uncovered_keys.is_empty() && (list.is_some() || self.is_locked) {
-                self.search_cost += SEARCHED_ROWS_PER_READ * (uncovered_keys.len() + row_count)
-                    + usize::from(row_count > 0) * part.segment.get_row_count();
+                self.search_cost +=
+                    read_cost + usize::from(row_count > 0) * part.segment.get_row_count();
+            }
+            let cost = read_cost + self.compared_row_count.take();
+            if self.is_temporary {
+                partial.members.search_cost.fetch_add(cost, Relaxed);
             }
             let Some(list) = list else { return Ok(None) };
             max_row_count = max_row_count.saturating_sub(row_count);
@@ -239,6 +268,7 @@ impl RowFinder<'_> {
             let codes = column.get_dictionary().map(|stored| stored.find_codes(hashes));
             return Ok(codes.transpose()?.filter(Vec::is_empty).map(|_| Vec::new()));
         } else if column.get_row_count() > MAX_UNLOCKED_SEARCHED_ROW_COUNT
+            && !self.is_temporary
             && self.view.record_search(dimension, &self.environment.get_read_plan().cut)
         {
             index_searched_column(self.environment.get_executor(), column, 1);
@@ -248,6 +278,7 @@ impl RowFinder<'_> {
             column.search_rows(hashes, &vector_indices, |row_count, _| row_count > max_row_count)
         };
         if !column.has_index() || column.get_dictionary().is_none() {
+            self.compared_row_count.update(|count| count + column.get_row_count());
             let Some(rows) = search_rows(hashes)?.rows else { return Ok(None) };
             if rows.is_empty() {
                 return Ok(Some(Vec::new()));

@@ -22,9 +22,7 @@ use super::PartialAggregates;
 use super::aggregation::{SlopeVisitor, ViewProgram};
 use super::cache::ViewCache;
 use super::covered_keys::{KeyList, list_frequent_keys};
-use super::partial::{
-    Label, MatchedPartial, Members, Partial, count_rows, list_excluded_rows, list_parts,
-};
+use super::partial::{Label, MatchedPartial, Members, Partial, count_rows, list_excluded_rows};
 use super::slope_collector::{PendingSlopes, SLOPE_BYTES_PER_ROW, SlopeCollector, SlopeLayout};
 use super::slope_coverage::SlopeCoverage;
 use super::slope_table::PageStorage;
@@ -125,7 +123,7 @@ impl Build {
     /// has used the view, builds on the background thread, and stops once a query needs the view.
     async fn run_on_threads(self, query: QueryId) -> SqlResult<(Vec<MatchedPartial>, Duration)> {
         let executor = Arc::clone(self.environment.get_executor());
-        if self.purpose == Purpose::Query || self.view.get_usage().hit_time.is_some() {
+        if self.purpose == Purpose::Query || self.view.has_served_query() {
             return executor.run_measured(query, build_partials(self, false)).await;
         }
         let task = executor.get_background_runtime().spawn(build_partials(self, true));
@@ -136,7 +134,10 @@ impl Build {
 /// Builds and stores partial aggregates, and returns them. `lock` is that of the view.
 ///
 /// Other tasks wait for the result, so the build continues if its own task is cancelled.
-pub(super) async fn run_build(build: Build, lock: OwnedMutexGuard<()>) -> Vec<MatchedPartial> {
+pub(super) async fn run_build(
+    build: Build,
+    lock: OwnedMutexGuard<()>,
+) -> SqlResult<Vec<MatchedPartial>> {
     let (view, purpose, environment) =
         (Arc::clone(&build.view), build.purpose, Arc::clone(&build.environment));
     let query = environment.get_query_id();
@@ -152,64 +153,11 @@ pub(super) async fn run_build(build: Build, lock: OwnedMutexGuard<()>) -> Vec<Ma
         drop(lock);
         result
     };
-    let Ok(Ok((partials, cpu_time))) = tokio::spawn(run_to_end).await else { return Vec::new() };
+    let (partials, cpu_time) =
+        tokio::spawn(run_to_end).await.map_err(|error| SqlError::internal(error.to_string()))??;
     let node = environment.get_executor().get_network().get_node_id();
     environment.add_call_metrics(node, 0, 0, cpu_time);
-    partials
-}
-
-/// Builds those of `partials` again that need a replacement, in the background and one at a time. Each
-/// serves queries until its replacement is stored. One run of the maintenance replaces only one, and waits
-/// for it, so that the pause after the run applies.
-pub(super) async fn start_replacements(
-    view: &Arc<View>,
-    partials: &[MatchedPartial],
-    purpose: Purpose,
-    environment: &Arc<TaskEnvironment>,
-) {
-    let is_due =
-        |matched: &&MatchedPartial| matched.partial.members.needs_replacement.load(Relaxed);
-    let max_count = if purpose == Purpose::Query { usize::MAX } else { 1 };
-    let total_row_count = count_rows(list_parts(partials));
-    let plan_build = |MatchedPartial { partial, parts }: &MatchedPartial| {
-        let (view, environment) = (Arc::clone(view), Arc::clone(environment));
-        let build = Build {
-            view,
-            parts: parts.clone(),
-            total_row_count,
-            purpose,
-            is_replacement: true,
-            environment,
-        };
-        (Arc::clone(&partial.members), build)
-    };
-    let builds = partials.iter().filter(is_due).take(max_count).map(plan_build).collect_vec();
-    // The query that has built them may never repeat.
-    let is_repeated = purpose == Purpose::Maintenance || view.get_usage().hit_time.is_some();
-    if !builds.is_empty()
-        && is_repeated
-        && let Some(lock) = view.try_acquire_replacement_lock()
-    {
-        // With the task's own id, admission control would treat its query as a long one.
-        let query = QueryId::generate_random();
-        let task = tokio::spawn(async move {
-            for (members, build) in builds {
-                if members.needs_replacement.swap(false, Relaxed)
-                    && let Err(error) = build.run_on_threads(query).await
-                {
-                    tracing::debug!(%error, "cannot replace a partial aggregate");
-                    members
-                        .needs_replacement
-                        .store(TRANSIENT_STATES.contains(&error.state), Relaxed);
-                    break;
-                }
-            }
-            drop(lock);
-        });
-        if purpose == Purpose::Maintenance {
-            let _ = task.await;
-        }
-    }
+    Ok(partials)
 }
 
 /// Returns whether the segment of `part` can share its partial aggregate of `view` with others.
@@ -227,7 +175,7 @@ pub(super) fn is_mergeable(
 
 async fn build_partials(mut build: Build, is_background: bool) -> SqlResult<Vec<MatchedPartial>> {
     let (view, environment) = (Arc::clone(&build.view), Arc::clone(&build.environment));
-    let (row_count, is_replacement) = (count_rows(&build.parts), build.is_replacement);
+    let row_count = count_rows(&build.parts);
     let (final_parts, other_parts): (Vec<_>, Vec<_>) = (std::mem::take(&mut build.parts)
         .into_iter())
     .partition(|part| is_mergeable(part, &view, &environment));
@@ -242,12 +190,8 @@ async fn build_partials(mut build: Build, is_background: bool) -> SqlResult<Vec<
     let blocks = Arc::new(blocks);
     let max_row_count = final_parts.iter().chain(&other_parts).map(|part| count_rows([part])).max();
     let segment_size = SLOPE_BYTES_PER_ROW * max_row_count.unwrap_or(0).max(1);
-    // No query waits for these builds, so they leave the other threads to queries.
-    let thread_count = if is_background || is_replacement {
-        1
-    } else {
-        environment.get_executor().get_thread_count()
-    };
+    let thread_count =
+        if is_background { 1 } else { environment.get_executor().get_thread_count() };
     let concurrency =
         (get_memory_limit(environment.get_memory_pool()) / MEMORY_LIMIT_DIVISOR / segment_size)
             .clamp(1, thread_count);
@@ -529,6 +473,14 @@ impl Builder {
         };
         let needs_replacement = self.load_coverage().is_temporary
             && slopes.as_ref().is_none_or(|slopes| !slopes.covers_all_keys());
+        tracing::debug!(
+            partition = %self.build.view.partition,
+            segment_count = parts.len(),
+            covers_all_keys = slopes.as_ref().map(|slopes| slopes.covers_all_keys()),
+            is_replacement = self.build.is_replacement,
+            is_background = self.is_background,
+            "built a partial aggregate"
+        );
         let segments =
             parts.iter().map(|part| (part.segment.get_id(), Arc::downgrade(&part.segment)));
         let partial = Partial {
@@ -536,6 +488,7 @@ impl Builder {
                 segments: segments.collect(),
                 is_unmerged,
                 needs_replacement: needs_replacement.into(),
+                search_cost: 0.into(),
             }),
             excluded_rows: list_excluded_rows(&parts),
             label: Arc::clone(&self.label),

@@ -70,7 +70,7 @@ impl ViewCache {
     /// query would be evicted first, so they need free capacity.
     pub fn has_room(&self, view: &View, purpose: Purpose) -> bool {
         let capacity = self.get_capacity();
-        let is_standby = purpose == Purpose::Maintenance && view.get_usage().hit_time.is_none();
+        let is_standby = purpose == Purpose::Maintenance && !view.has_served_query();
         view.measure_size() < capacity.min(self.get_max_capacity() / VIEW_SHARE_DIVISOR)
             && !(is_standby && self.measure_size() > capacity / 4 * 3)
     }
@@ -111,6 +111,11 @@ impl ViewCache {
 
     pub fn list_views(&self) -> Vec<Arc<View>> {
         self.views.lock().values().cloned().collect()
+    }
+
+    /// Returns whether the maintenance is making steps for a view that has served a query on this node.
+    pub fn has_serving_steps(&self) -> bool {
+        self.views.lock().values().any(|view| view.has_running_steps() && view.has_served_query())
     }
 
     pub fn list_keyed_views(&self) -> Vec<(ViewKey, Weak<View>)> {

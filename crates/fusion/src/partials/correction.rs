@@ -123,6 +123,8 @@ impl Corrector<'_> {
                 is_locked: self.is_locked,
                 distinct_keys: changed_keys.iter().map(|_| GroupTable::new(1)).collect(),
                 search_cost: 0,
+                is_temporary: false,
+                compared_row_count: 0.into(),
             };
             let reservation = reserve_memory(environment.get_memory_pool(), "corrected rows", 0)?;
             let (mut affected, mut row_count) = (Vec::new(), 0);

@@ -2,6 +2,9 @@
 //!
 //! It runs each view as a query without columns that only one replica may answer. So a standby replica
 //! learns of the view, builds and corrects it as the serving one does, and can take over at once.
+//!
+//! A replica that needs several runs for its builds makes those *steps* by itself. So a slow serving replica
+//! does not delay the standbys that can relieve it.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -12,6 +15,7 @@ use futures::TryStreamExt;
 use rumordb_execution::{ExchangeReadExec, Executor, Placement, Routing, Stage, StageGraph};
 use rumordb_replication::ReadPlan;
 use rumordb_types::{NodeId, SqlResult, VersionVector};
+use tokio::time::timeout;
 
 use super::cache::{RETENTION_PERIOD, ViewCache};
 use super::view::View;
@@ -31,6 +35,12 @@ const PAUSE_FACTOR: u32 = 7;
 const RUN_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 
+const DEFERRAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Lets the standby replicas of a node make one step at a time.
+#[derive(Default)]
+struct StandbyLock(tokio::sync::Mutex<()>);
+
 /// The time and the cut of the last run, by the address of the view and the replica.
 type LastRuns = HashMap<(usize, NodeId), (Instant, VersionVector)>;
 
@@ -45,15 +55,49 @@ pub(super) async fn maintain_periodically(executor: Weak<Executor>) {
             let (Some(executor), Some(view)) = (executor.upgrade(), view.upgrade()) else {
                 continue;
             };
-            let (start_time, own_node) = (Instant::now(), executor.get_network().get_node_id());
+            let start_time = Instant::now();
             let run = run_if_due(executor, view, node, &mut last_runs);
-            match tokio::time::timeout(RUN_TIMEOUT, run).await {
-                // That build has run on the background thread of the standby, and has delayed no query.
-                Ok(Ok(true)) if node != own_node => continue,
-                Ok(Err(error)) => tracing::debug!(%error, "cannot maintain partial aggregates"),
-                _ => {}
+            if let Ok(Err(error)) = timeout(RUN_TIMEOUT, run).await {
+                tracing::debug!(%error, "cannot maintain partial aggregates");
             }
             tokio::time::sleep(MAX_PAUSE.min(start_time.elapsed() * PAUSE_FACTOR)).await;
+        }
+    }
+}
+
+/// Starts to build and replace the partial aggregates of `view` on this node, unless that is in progress.
+pub(super) fn start_steps(view: &Arc<View>, executor: &Arc<Executor>) {
+    if let Some(lock) = view.try_acquire_step_lock() {
+        let (view, executor) = (Arc::clone(view), Arc::clone(executor));
+        executor.get_short_query_runtime().clone().spawn(async move {
+            if let Err(error) = run_steps(&view, &executor).await {
+                tracing::debug!(%error, "cannot build partial aggregates in the background");
+            }
+            drop(lock);
+        });
+    }
+}
+
+async fn run_steps(view: &View, executor: &Arc<Executor>) -> SqlResult<()> {
+    let (node, cache) =
+        (executor.get_network().get_node_id(), executor.get_node_state::<ViewCache>());
+    let standby_lock = executor.get_node_state::<StandbyLock>();
+    loop {
+        let mut _standby_guard = None;
+        // Queries can wait for the steps of the views that this node serves, and none for those of a standby.
+        while !view.has_served_query() && _standby_guard.is_none() {
+            match cache.has_serving_steps() {
+                true => tokio::time::sleep(DEFERRAL_INTERVAL).await,
+                false => {
+                    _standby_guard = timeout(DEFERRAL_INTERVAL, standby_lock.0.lock()).await.ok()
+                }
+            }
+        }
+        let read_plan = choose_read_plan(executor).await?;
+        if !read_plan.get_replicas(view.partition).contains(&node)
+            || !run_view(executor, view, node, read_plan).await?
+        {
+            return Ok(());
         }
     }
 }
@@ -71,43 +115,51 @@ fn list_runs(executor: &Executor) -> Vec<(Weak<View>, NodeId)> {
     runs
 }
 
-/// Returns whether a further run would build more.
 async fn run_if_due(
     executor: Arc<Executor>,
     view: Arc<View>,
     node: NodeId,
     last_runs: &mut LastRuns,
-) -> SqlResult<bool> {
+) -> SqlResult<()> {
     let key = (Arc::as_ptr(&view).addr(), node);
     let is_due = match node == executor.get_network().get_node_id() {
-        true => view.get_usage().open_time.elapsed() >= LOCAL_INTERVAL,
+        true => view.get_usage().open_time.elapsed() >= LOCAL_INTERVAL && !view.has_running_steps(),
         false => last_runs.get(&key).is_none_or(|(time, _)| time.elapsed() >= STANDBY_INTERVAL),
     };
     if !is_due || !executor.get_replication().is_ready() {
-        return Ok(false);
+        return Ok(());
     }
+    let read_plan = choose_read_plan(&executor).await?;
+    if !read_plan.get_replicas(view.partition).contains(&node)
+        || read_plan.avoided_nodes.contains(&node)
+        || last_runs.get(&key).is_some_and(|(_, cut)| *cut == read_plan.cut.vector)
+    {
+        return Ok(());
+    }
+    last_runs.insert(key, (Instant::now(), read_plan.cut.vector.clone()));
+    if run_view(&executor, &view, node, read_plan).await? {
+        start_steps(&view, &executor);
+    }
+    Ok(())
+}
+
+async fn choose_read_plan(executor: &Executor) -> SqlResult<ReadPlan> {
     let mut read_plan = executor.get_replication().choose_cut(&Default::default()).await?;
     // The runs of all nodes at that cut share one call to the owners of the dimensions.
     if let Some(cut) = executor.get_node_state::<RefreshCut>().find_recent_cut() {
         read_plan.cut = cut;
     }
-    if !read_plan.get_replicas(view.partition).contains(&node)
-        || read_plan.avoided_nodes.contains(&node)
-        || last_runs.get(&key).is_some_and(|(_, cut)| *cut == read_plan.cut.vector)
-    {
-        return Ok(false);
-    }
-    last_runs.insert(key, (Instant::now(), read_plan.cut.vector.clone()));
-    read_plan.replicas[view.partition.get_index()] = vec![node];
-    let is_incomplete = run_view(&executor, &view, read_plan).await?;
-    if is_incomplete {
-        last_runs.remove(&key);
-    }
-    Ok(is_incomplete)
+    Ok(read_plan)
 }
 
-/// Returns whether a further run would build more.
-async fn run_view(executor: &Arc<Executor>, view: &View, read_plan: ReadPlan) -> SqlResult<bool> {
+/// Runs the maintenance of `view` on `node`, and returns whether a further run would build more.
+async fn run_view(
+    executor: &Arc<Executor>,
+    view: &View,
+    node: NodeId,
+    mut read_plan: ReadPlan,
+) -> SqlResult<bool> {
+    read_plan.replicas[view.partition.get_index()] = vec![node];
     let specification = ScanSpecification { is_maintenance: true, ..view.specification.clone() };
     let placement = Placement::Partitions {
         table_names: vec![specification.table.name.clone()],

@@ -12,7 +12,7 @@
 //! `slopes`). The task then filters and merges the groups, and scans only the segments that have none (`reader`).
 //!
 //! A background task does the same on all replicas, so that labels stay recent and a replica can take
-//! over (`maintenance`). Files carry views across a crash (`saved_views`, `saved_partial`).
+//! over (`maintenance`, `standby`). It also builds them again with further slopes (`replacement`). Files carry views across a crash (`saved_views`, `saved_partial`).
 //! Views can be discarded at any time (`cache`), and after any error here the task scans. So only the scan reports an error.
 
 mod affected_rows;
@@ -32,6 +32,7 @@ mod maintenance;
 mod merged_scan;
 mod partial;
 mod reader;
+mod replacement;
 mod saved_partial;
 mod saved_views;
 mod search_cache;
@@ -43,6 +44,7 @@ mod slope_merge;
 mod slope_rows;
 mod slope_table;
 mod slopes;
+mod standby;
 mod view;
 
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! The partial aggregate of one or several segments at one cut.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use roaring::RoaringBitmap;
@@ -37,6 +37,8 @@ pub(super) struct Members {
     pub is_unmerged: bool,
     /// Whether the partial aggregate should be built again, with the slopes of all keys. It serves until then.
     pub needs_replacement: AtomicBool,
+    /// The cost of the searches for its uncovered keys since it has needed that, in searched rows.
+    pub search_cost: AtomicUsize,
 }
 
 /// A cut, and some rows of each dimension at that cut.
@@ -75,6 +77,10 @@ impl Partial {
     /// Returns whether the shift of the key with `hash` needs no rows.
     pub fn covers_key(&self, hash: u64) -> bool {
         self.slopes.as_ref().is_some_and(|slopes| slopes.covers_key(hash))
+    }
+
+    pub fn needs_replacement(&self) -> bool {
+        self.members.needs_replacement.load(Relaxed)
     }
 
     pub fn uses_file(&self) -> bool {

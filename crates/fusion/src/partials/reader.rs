@@ -14,14 +14,16 @@ use rumordb_types::{SqlError, SqlResult, SqlState};
 use super::PartialAggregates;
 use super::build::{
     Build, MAX_MEMBER_COUNT, MIN_MERGED_COUNT, TRANSIENT_STATES, is_mergeable, run_build,
-    start_replacements,
 };
 use super::cache::{ViewCache, ViewKey};
 use super::changes::ChangeReader;
 use super::correction::{Corrector, list_labels};
 use super::definition::{Definition, Lifting, is_supported};
+use super::maintenance::start_steps;
 use super::partial::{MatchedPartial, count_rows, list_parts};
+use super::replacement::replace_next_partial;
 use super::saved_views::SavedViews;
+use super::standby::delay_cold_hedge;
 use super::view::{Purpose, View};
 use crate::lookup::{Audience, CacheReader, MISSING_LABEL_STATE};
 use crate::scan::Program;
@@ -67,6 +69,10 @@ pub(crate) async fn read_partial_aggregates(
     });
     let mut partials =
         load_partials(&view, parts, &candidates, Purpose::Query, environment).await?;
+    // The query that has built the partial aggregates may never repeat.
+    if view.has_served_query() && view.needs_replacement() {
+        start_steps(&view, environment.get_executor());
+    }
     let candidate_ids: HashSet<_> = candidates.iter().map(|part| part.segment.get_id()).collect();
     // No row of another member passes the filters of the scan, which the definition applies to the groups.
     partials
@@ -88,13 +94,14 @@ pub(crate) async fn read_partial_aggregates(
 }
 
 /// Brings the view of `specification` to the cut of `environment`, and builds some of what it lacks.
-/// Returns whether a further call would build more.
+/// Returns whether a further call would build more. The call of another node only starts those builds.
 pub(crate) async fn maintain_view(
     specification: &ScanSpecification,
     environment: &Arc<TaskEnvironment>,
 ) -> SqlResult<bool> {
     let view = open_view(specification, environment).filter(|_| is_supported(specification));
     let view = view.ok_or_else(|| SqlError::internal("this node cannot keep the view"))?;
+    view.record_maintenance();
     let parts = environment.read_snapshot(&specification.table).await?.parts;
     let compiled = view.load_program()?;
     let is_candidate = |part: &&SnapshotPart| {
@@ -104,6 +111,14 @@ pub(crate) async fn maintain_view(
     };
     let stored = view.find_partials(&parts, &environment.get_read_plan().cut);
     let missing = list_missing_parts(parts.iter().filter(is_candidate), &stored);
+    if !environment.is_coordinated_locally() {
+        if !missing.is_empty() || view.needs_replacement() {
+            start_steps(&view, environment.get_executor());
+        }
+        // The steps can be waiting for those of other views.
+        load_partials(&view, &parts, &[], Purpose::Maintenance, environment).await;
+        return Ok(false);
+    }
     let mut step =
         missing.iter().filter(|part| is_mergeable(part, &view, environment)).cloned().collect_vec();
     step.truncate(step.len().div_ceil(step.len().div_ceil(MAX_MEMBER_COUNT).max(1)));
@@ -115,10 +130,11 @@ pub(crate) async fn maintain_view(
         });
         step.extend(other_parts.cloned());
     }
-    let partials = load_partials(&view, &parts, &step, Purpose::Maintenance, environment)
-        .await
-        .unwrap_or_default();
-    Ok(step.len() < missing.len() && list_parts(&partials).count() > list_parts(&stored).count())
+    let build_count = view.get_build_count();
+    let partials = load_partials(&view, &parts, &step, Purpose::Maintenance, environment).await;
+    let has_built = !step.is_empty() && view.get_build_count() > build_count;
+    Ok(has_built && step.len() < missing.len()
+        || partials.is_some() && replace_next_partial(&view, &parts, environment).await)
 }
 
 /// Returns the most general view of `scan` whose groups are few enough, and the parts that it can serve.
@@ -197,16 +213,22 @@ async fn load_partials(
     if !view.is_restored() {
         restore_view(view, parts, purpose, environment).await?;
     }
+    let cut = &environment.get_read_plan().cut;
+    let count_unbuilt_rows = || {
+        let row_count =
+            count_rows(&list_missing_parts(candidates, &view.find_partials(parts, cut)));
+        (row_count > MAX_UNAWAITED_ROW_COUNT).then_some(row_count)
+    };
+    delay_cold_hedge(view, count_unbuilt_rows, environment).await;
     if !view.has_partials() && view.skip_build(purpose) {
         return None;
     }
     let compiled = view.load_program().ok()?;
-    let cut = &environment.get_read_plan().cut;
     let audience = if purpose == Purpose::Query { Audience::Query } else { Audience::Cut };
     let reader = ChangeReader::new(&compiled, environment, audience);
     let mut corrector =
         Corrector { view, compiled: &compiled, environment, is_locked: false, reader };
-    let mut has_waited = false;
+    let (mut has_waited, mut retry_count) = (false, 0);
     let (Corrected { mut partials, failed }, lock) = loop {
         let build_count = view.get_build_count();
         let corrected = correct_stored_partials(&mut corrector, parts, purpose).await?;
@@ -228,31 +250,48 @@ async fn load_partials(
         if lock.is_none() && missing_row_count <= MAX_UNAWAITED_ROW_COUNT {
             break (corrected, lock);
         }
+        // After a timeout of the owners, large corrections start again, instead of each becoming a scan.
+        let mut may_retry = || {
+            retry_count += 1;
+            retry_count <= count_retries(&corrected.failed)
+        };
         // The tasks that have waited for such a build would otherwise repeat its timeout in turn.
         if view.get_unavailable_build_count() != unavailable_build_count {
+            if may_retry() {
+                continue;
+            }
             break (corrected, None);
         }
-        // The tasks that have waited for one build correct its result at once, and not in turn.
+        // The tasks that have waited for one build correct its result at once, and not in turn. One that
+        // still needs the lock for a search keeps its turn.
         let is_built = view.get_build_count() != build_count;
-        if is_built && !std::mem::replace(&mut has_waited, true) {
+        let needs_search = !corrected.failed.is_empty() && view.needs_replacement();
+        if is_built && !needs_search && !std::mem::replace(&mut has_waited, true) {
             continue;
         }
         corrector.is_locked = true;
-        match is_built || !corrected.failed.is_empty() {
-            true => break (correct_stored_partials(&mut corrector, parts, purpose).await?, lock),
-            false => break (corrected, lock),
+        if !is_built && corrected.failed.is_empty() {
+            break (corrected, lock);
         }
+        let Some(corrected) = correct_stored_partials(&mut corrector, parts, purpose).await else {
+            view.record_unavailable_build();
+            may_retry().then_some(())?;
+            corrector.is_locked = false;
+            corrector.reader.clear_failure();
+            continue;
+        };
+        break (corrected, lock);
     };
     // A partial aggregate with a later label serves other tasks, so no build may replace it.
     let (removed, kept): (Vec<_>, Vec<_>) = (failed.into_iter())
         .partition(|matched| corrector.is_locked && view.remove_partial(&matched.partial, cut));
     if count_rows(list_parts(&partials)) > count_rows(list_parts(removed.iter().chain(&kept))) {
         view.record_hit(purpose);
-    } else if !removed.is_empty() {
+    } else if removed.iter().any(|matched| !matched.partial.needs_replacement()) {
         view.record_failure(purpose);
     }
     let mut missing = list_missing_parts(candidates, partials.iter().chain(&kept));
-    if let Some(lock) = lock.filter(|_| !missing.is_empty() && view.claim_build(purpose)) {
+    if let Some(lock) = lock.filter(|_| !missing.is_empty() && !view.skip_build(purpose)) {
         let unmerged = partials.iter().filter(|matched| matched.partial.members.is_unmerged);
         let unmerged = list_parts(unmerged).cloned().collect_vec();
         let final_count =
@@ -270,12 +309,11 @@ async fn load_partials(
             is_replacement: false,
             environment,
         };
-        for built in run_build(build, lock).await {
+        for built in run_build(build, lock).await.unwrap_or_default() {
             partials.retain(|other| !other.partial.members.overlaps_with(&built.partial.members));
             partials.push(built);
         }
     }
-    start_replacements(view, &partials, purpose, environment).await;
     Some(partials)
 }
 
@@ -335,18 +373,25 @@ async fn correct_stored_partials(
     purpose: Purpose,
 ) -> Option<Corrected> {
     let (view, cut) = (corrector.view, &corrector.environment.get_read_plan().cut);
-    let mut stored = view.find_partials(parts, cut);
+    // The maintenance replaces a partial aggregate that needs it, instead of searching for its rows.
+    let skips_replaced = purpose == Purpose::Maintenance && view.is_restored();
+    let find_partials = || {
+        let mut partials = view.find_partials(parts, cut);
+        partials.retain(|matched| !(skips_replaced && matched.partial.needs_replacement()));
+        partials
+    };
+    let mut stored = find_partials();
     if stored.is_empty() {
         return Some(Corrected::default());
     }
     // A task with the lock has already made its attempts.
-    let retry_count = MAX_RETRY_COUNT.min(count_rows(list_parts(&stored)) / ROWS_PER_RETRY);
+    let retry_count = count_retries(&stored);
     let mut retry_count = if corrector.is_locked && view.is_restored() { 0 } else { retry_count };
     let results = loop {
         let correct_all = async {
             corrector.reader.fetch_changes(&list_labels(&stored)).await?;
             // Other tasks have left nearer labels meanwhile, which the same changes usually serve.
-            stored = view.find_partials(parts, cut);
+            stored = find_partials();
             corrector.correct_partials(&stored).await
         };
         let error = match correct_all.await {
@@ -367,7 +412,7 @@ async fn correct_stored_partials(
         retry_count -= 1;
         corrector.reader.clear_failure();
         tokio::time::sleep(RETRY_DELAY).await;
-        stored = view.find_partials(parts, cut);
+        stored = find_partials();
     };
     let (partials, failed): (Vec<_>, Vec<_>) = (stored.into_iter().zip(results))
         .map(|(matched, result)| match result {
@@ -377,6 +422,11 @@ async fn correct_stored_partials(
         .partition_result();
     view.store_versions(partials.iter().map(|matched| &matched.partial));
     Some(Corrected { partials, failed })
+}
+
+/// Returns how often a task asks the owners again before it scans the members of `partials`.
+fn count_retries(partials: &[MatchedPartial]) -> usize {
+    MAX_RETRY_COUNT.min(count_rows(list_parts(partials)) / ROWS_PER_RETRY)
 }
 
 /// Returns the distinct `parts` that are no member of `partials`.

@@ -86,6 +86,7 @@ impl SavedPartial {
                 segments,
                 is_unmerged: self.is_unmerged,
                 needs_replacement: self.needs_replacement.into(),
+                search_cost: 0.into(),
             }),
             excluded_rows: self.members.into_iter().map(|(_, rows)| rows).collect(),
             label: Arc::new(Label { cut: self.label, known_rows }),

@@ -31,11 +31,9 @@ const REJECTION_PERIOD: Duration = Duration::from_secs(600);
 const MIN_VERSION_DISTANCE_MICROSECONDS: u64 = 250_000;
 const MAX_VERSION_COUNT: usize = 4;
 const OLD_VERSION_RETENTION_PERIOD: Duration = Duration::from_secs(3);
-/// How long a task waits for another that makes no progress, because admission control may have paused it.
-const STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// The same for a build, which ends by itself. A task that stopped waiting would scan the same rows and
-/// repeat the same lookups. Admission control resumes a paused build once the waiting tasks are idle.
-const BUILD_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a task waits for the holder of the lock if that makes no progress. A task that stopped waiting
+/// would repeat the same searches or scans. Admission control resumes a paused holder once the waiting tasks are idle.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The searches for uncovered keys may cost this many searched rows a second, which is about 3% of a core.
 const FREE_SEARCH_COST_PER_SECOND: f64 = 2e7;
 /// Once their further cost is this many times the rows of the view, it builds the slopes of all keys.
@@ -51,10 +49,10 @@ pub(super) struct View {
     pub partition: PartitionId,
     /// Held while a task builds, or corrects many rows, so that no other repeats its work. No answer depends on it.
     work_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Held while partial aggregates that still serve queries are built again.
-    replacement_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Whether the task that holds `work_lock` builds.
-    is_building: AtomicBool,
+    /// Held by the task that makes the steps of the maintenance.
+    step_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether the maintenance has run on this node.
+    is_maintained: AtomicBool,
     /// Whether a task that must build waits for `work_lock`.
     has_waiting_build: AtomicBool,
     /// Whether the next build is that of the first query.
@@ -150,7 +148,7 @@ impl View {
             specification,
             partition,
             work_lock: Default::default(),
-            is_building: AtomicBool::new(false),
+            is_maintained: AtomicBool::new(false),
             has_waiting_build: AtomicBool::new(false),
             has_first_build: AtomicBool::new(false),
             is_restored: AtomicBool::new(false),
@@ -158,7 +156,7 @@ impl View {
             build_count: AtomicUsize::new(0),
             unavailable_build_count: AtomicUsize::new(0),
             discard_counts,
-            replacement_lock: Default::default(),
+            step_lock: Default::default(),
             program: OnceLock::new(),
             interner_pool: Arc::new(GreedyMemoryPool::new(interner_limit)),
             partial_byte_count: AtomicUsize::new(0),
@@ -300,15 +298,13 @@ impl View {
     }
 
     /// Waits for the turn of a task, and returns `None` if the task that has it makes no progress.
-    /// A task that `needs_build` waits as for a build, since the holder may be about to start one.
+    /// A task that `needs_build` stops a build on the background thread.
     pub async fn acquire_lock(&self, needs_build: bool) -> Option<OwnedMutexGuard<()>> {
         self.has_waiting_build.fetch_or(needs_build, Relaxed);
         let mut lock = std::pin::pin!(Arc::clone(&self.work_lock).lock_owned());
         loop {
             let step_count = self.step_count.load(Relaxed);
-            let awaits_build = needs_build || self.is_building.load(Relaxed);
-            let timeout = if awaits_build { BUILD_STALL_TIMEOUT } else { STALL_TIMEOUT };
-            if let Ok(guard) = tokio::time::timeout(timeout, &mut lock).await {
+            if let Ok(guard) = tokio::time::timeout(STALL_TIMEOUT, &mut lock).await {
                 return Some(self.begin_turn(guard));
             } else if self.step_count.load(Relaxed) == step_count {
                 return None;
@@ -321,13 +317,38 @@ impl View {
         Some(self.begin_turn(Arc::clone(&self.work_lock).try_lock_owned().ok()?))
     }
 
-    /// Returns `None` if another task replaces partial aggregates.
-    pub fn try_acquire_replacement_lock(&self) -> Option<OwnedMutexGuard<()>> {
-        Arc::clone(&self.replacement_lock).try_lock_owned().ok()
+    /// Returns `None` if another task makes the steps of the maintenance.
+    pub fn try_acquire_step_lock(&self) -> Option<OwnedMutexGuard<()>> {
+        Arc::clone(&self.step_lock).try_lock_owned().ok()
+    }
+
+    pub fn has_running_steps(&self) -> bool {
+        Arc::strong_count(&self.step_lock) > 1
+    }
+
+    /// Returns whether the partial aggregates have served a query on this node, which is else a standby.
+    pub fn has_served_query(&self) -> bool {
+        self.get_usage().hit_time.is_some()
+    }
+
+    pub fn needs_replacement(&self) -> bool {
+        self.state.lock().list_partials().any(Partial::needs_replacement)
+    }
+
+    pub fn is_maintained(&self) -> bool {
+        self.is_maintained.load(Relaxed)
+    }
+
+    /// Records a run of the maintenance. The view has then served on some replica, so no query is its first.
+    pub fn record_maintenance(&self) {
+        self.is_maintained.store(true, Relaxed);
+        let backoff = &mut self.state.lock().backoffs[Purpose::Query as usize];
+        if backoff.failure_count == 0 {
+            backoff.remaining_task_count = 0;
+        }
     }
 
     fn begin_turn(&self, guard: OwnedMutexGuard<()>) -> OwnedMutexGuard<()> {
-        self.is_building.store(false, Relaxed);
         self.has_waiting_build.store(false, Relaxed);
         self.record_progress();
         guard
@@ -388,14 +409,6 @@ impl View {
             && self.specification.partial_aggregates != PartialAggregates::Always
     }
 
-    /// Returns whether the task that holds the lock may build partial aggregates.
-    pub fn claim_build(&self, purpose: Purpose) -> bool {
-        let may_build = !self.skip_build(purpose);
-        self.is_building.store(may_build, Relaxed);
-        self.record_progress();
-        may_build
-    }
-
     /// Records that the partial aggregate of `segment` would be too large, or cannot be computed.
     pub fn reject_segment(&self, segment: &Segment) {
         let rejection = Some((segment.get_row_count(), Instant::now()));
@@ -454,15 +467,19 @@ impl View {
     }
 
     /// Removes the versions of `partial`, which a task at `cut` has failed to correct. Returns `false`
-    /// if one stays, because it has a later label.
+    /// if one stays, because it has a later label and needs no replacement.
     pub fn remove_partial(&self, partial: &Partial, cut: &Cut) -> bool {
         let (mut state, key) = (self.state.lock(), get_key(partial));
         let mut versions = state.partials.remove(&key).unwrap_or_default();
         let was_stored = !versions.is_empty();
-        versions.retain(|(version, _)| version.is_newer_than(cut));
+        versions.retain(|(version, _)| version.is_newer_than(cut) && !partial.needs_replacement());
         let is_removed = versions.is_empty();
         if !is_removed {
             state.partials.insert(key, versions);
+        } else if was_stored && partial.needs_replacement() {
+            // The next build is that replacement.
+            state.excess_count = state.excess_count.max(1);
+            self.count_discard(partial, DiscardReason::Replaced);
         } else if was_stored {
             self.count_discard(partial, DiscardReason::Uncorrectable);
         }
@@ -526,7 +543,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn task_that_would_scan_waits_for_a_holder_that_has_not_started_its_build() {
+    async fn task_waits_for_a_slow_holder_instead_of_repeating_its_work() {
         let table = TableSchema {
             id: TableId(1),
             name: "sales".into(),
@@ -539,11 +556,11 @@ mod tests {
         for needs_build in [false, true] {
             let guard = view.try_acquire_lock().unwrap();
             let release_lock = async {
-                tokio::time::sleep(4 * STALL_TIMEOUT).await;
+                tokio::time::sleep(Duration::from_secs(10)).await;
                 drop(guard);
             };
             let (lock, ()) = tokio::join!(view.acquire_lock(needs_build), release_lock);
-            assert_eq!(lock.is_some(), needs_build);
+            assert!(lock.is_some());
         }
     }
 }
