@@ -140,7 +140,8 @@ def test_first_queries_of_other_coordinators_share_the_executions_of_a_known_sca
 
 
 def test_sessions_that_write_share_executions_and_read_their_writes(cluster):
-    connections = [connect_with_token(cluster, index) for index in REGION_INDEXES * 4]
+    """The sessions are too many to get their own executions in turn before their writes are visible."""
+    connections = [connect_with_token(cluster, index) for index in REGION_INDEXES * 16]
     barrier, sale_ids = (
         threading.Barrier(len(connections), timeout=60),
         itertools.count(SALE_COUNT + 1),
@@ -167,7 +168,7 @@ def test_sessions_that_write_share_executions_and_read_their_writes(cluster):
 
     with ThreadPoolExecutor(len(connections)) as pool:
         wait_until(
-            lambda: min(count_shared_queries() for _ in range(5)) >= 2,
+            lambda: min(count_shared_queries() for _ in range(2)) >= len(connections) // 3,
             120,
-            "several queries share an execution in each of five rounds",
+            "a third of the queries share an execution in two consecutive rounds",
         )
