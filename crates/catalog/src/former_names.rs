@@ -4,11 +4,11 @@
 //! A table that takes any other name of the renamed table is unrelated to it, unless it is its *successor*: one
 //! commit passes the name from one table to the other, and one of them has all column names of the other.
 //!
-//! A table that has taken the name and gives it up again keeps the publication only after a [`Handover`].
+//! A table that has taken the name and gives it up again keeps the publication unless its [`Handover`] is unrelated.
 //!
 //! Only the names before and after a commit count, and the columns after it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -32,13 +32,24 @@ pub(super) struct FormerNames {
     restored_heirs: OrdMap<(TableId, String), OrdMap<usize, TableId>>,
 }
 
-/// The transfer of a name to a related table: within one commit, or to one with nested columns.
+/// The transfer of a name to the next table.
 #[derive(Clone, Copy, Debug)]
 struct Handover {
     successor_id: TableId,
-    /// Whether one commit has replaced the table. Otherwise, the successor may be a scratch table, so its drop
+    kind: HandoverKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum HandoverKind {
+    /// One commit has replaced the table that had the name.
+    Replacement,
+    /// One commit has replaced the table for which the name has stood, under a later name.
+    Succession,
+    /// A table with a common column name has taken the vacated name. It may be a scratch table, so its drop
     /// returns the name.
-    is_atomic: bool,
+    Related,
+    /// Any other table has. Until a `Replacement`, the name stands for neither it nor its successors.
+    Unrelated,
 }
 
 /// The state before the commit of the last entry.
@@ -76,12 +87,18 @@ impl Catalog {
             Some(ids) => ids.values().copied().collect(),
             None if self.list_claimant_ids(name).contains(&listed_id) => vec![listed_id],
             // The backup lacks the listed table, or is of an earlier release.
-            None => Vec::from_iter(table_ids.get(name).copied()),
+            None => Vec::from_iter(self.list_claimant_ids(name).next().or(table_ids.get(name).copied())),
         };
-        while let Some(handover) = ids.last().and_then(|&id| handovers.get(&(id, name.to_owned())))
+        let (mut last_id, mut is_heir) = (ids.last().copied(), true);
+        while let Some(&Handover { successor_id, kind }) =
+            last_id.and_then(|id| handovers.get(&(id, name.to_owned())))
         {
-            ids.retain(|_| !handover.is_atomic);
-            ids.push(handover.successor_id);
+            last_id = Some(successor_id);
+            is_heir = kind == HandoverKind::Replacement || is_heir && kind != HandoverKind::Unrelated;
+            if is_heir {
+                ids.retain(|_| kind == HandoverKind::Related);
+                ids.push(successor_id);
+            }
         }
         ids.into_iter().filter_map(|id| self.find_relation_by_privilege_id(id)).collect()
     }
@@ -97,9 +114,10 @@ impl Catalog {
         table_ids.filter(move |(_, former_id)| **former_id == id).map(|(name, _)| name)
     }
 
-    /// Iterates over the privilege ids of the tables that have claimed `name`.
+    /// Iterates over the privilege ids of the tables that have claimed `name`, without views.
     fn list_claimant_ids(&self, name: &str) -> impl Iterator<Item = TableId> {
-        self.names.list_objects(strip_conflict_suffix(name)).map(|id| self.find_lineage_id(id))
+        let ids = self.names.list_objects(strip_conflict_suffix(name));
+        ids.filter(|&id| self.find_table_name(id).is_some()).map(|id| self.find_lineage_id(id))
     }
 
     /// Returns the former names of each table, by its privilege id.
@@ -183,11 +201,12 @@ impl Catalog {
         if holder_id == id {
             return;
         }
-        let handover = Some(Handover { successor_id: holder_id, is_atomic: true });
-        self.record_replaced_table(id, name, handover);
-        if self.are_columns_nested(id, holder_id) {
+        let build_handover = |kind| Handover { successor_id: holder_id, kind };
+        self.record_replaced_table(id, name, build_handover(HandoverKind::Replacement));
+        let [columns, holder_columns] = [id, holder_id].map(|id| self.list_column_names(id));
+        if columns.is_subset(&holder_columns) || holder_columns.is_subset(&columns) {
             for former_name in &self.list_former_names(id).cloned().collect_vec() {
-                self.record_replaced_table(id, former_name, handover);
+                self.record_replaced_table(id, former_name, build_handover(HandoverKind::Succession));
                 self.former_names.handovers.remove(&(holder_id, former_name.clone()));
                 self.former_names.table_ids.insert(former_name.clone(), holder_id);
             }
@@ -200,9 +219,11 @@ impl Catalog {
         if let Some(former_id) = self.former_names.table_ids.remove(name)
             && former_id != id
         {
-            let handover = Handover { successor_id: id, is_atomic: false };
-            let handover = self.are_columns_nested(former_id, id).then_some(handover);
-            self.record_replaced_table(former_id, name, handover);
+            let kind = match self.list_column_names(former_id).is_disjoint(&self.list_column_names(id)) {
+                true => HandoverKind::Unrelated,
+                false => HandoverKind::Related,
+            };
+            self.record_replaced_table(former_id, name, Handover { successor_id: id, kind });
         }
     }
 
@@ -214,24 +235,16 @@ impl Catalog {
         })
     }
 
-    /// Returns whether one of the tables with the privilege ids `left` and `right` has all column names of the other.
-    fn are_columns_nested(&self, left: TableId, right: TableId) -> bool {
-        let has_all_columns = |table: &CatalogTable, other: &CatalogTable| {
-            other.schema.columns.iter().enumerate().all(|(index, column)| {
-                column.is_hidden
-                    || other.is_column_dropped(index)
-                    || table.schema.find_column_by_name(&column.name).is_some()
-            })
-        };
-        let tables = self.resolve_last_copy(left).zip(self.resolve_last_copy(right));
-        tables.is_some_and(|(left, right)| {
-            has_all_columns(&left, &right) || has_all_columns(&right, &left)
-        })
+    /// Returns the names of the visible columns of the table with the privilege id `id`, which may be dropped.
+    fn list_column_names(&self, id: TableId) -> HashSet<String> {
+        let Some(table) = self.resolve_last_copy(id) else { return HashSet::new() };
+        let columns = table.schema.columns.iter().enumerate();
+        let columns = columns.filter(|(index, column)| !column.is_hidden && !table.is_column_dropped(*index));
+        columns.map(|(_, column)| column.name.clone()).collect()
     }
 
-    /// Records that `name` ceases to stand for the table with the privilege id `id`. `handover` is `None` if an
-    /// unrelated table has taken it.
-    fn record_replaced_table(&mut self, id: TableId, name: &str, handover: Option<Handover>) {
+    /// Records that `name` ceases to stand for the table with the privilege id `id`.
+    fn record_replaced_table(&mut self, id: TableId, name: &str, handover: Handover) {
         let key = (id, name.to_owned());
         // A dropped table no longer changes.
         if self.existing_ids.contains(self.privilege_heirs.get(&id).unwrap_or(&id))
@@ -240,6 +253,6 @@ impl Catalog {
         {
             self.former_names.replaced_tables.insert(key.clone(), table);
         }
-        self.former_names.handovers.extend(handover.map(|handover| (key, handover)));
+        self.former_names.handovers.insert(key, handover);
     }
 }

@@ -13,6 +13,6 @@ Keeping the name on the renamed table, whatever the entry lists, was rejected on
 **Cost.** After a rotation in separate commits, a drop of the new table returns the publication to the archive, as in 465115b8. Those statements are also those of a scratch copy, so no rule satisfies both.
 
 **After a restore** the bug remained, because the listed table gets another id, and a backup stored only the last holder of each name. A backup now reads the publications at its cut, and stores with each table the entries that can stand for it.
-Storing them for every table that has ever had a name needs no such read, but takes quadratic time for a table that is rebuilt often. A cluster from a backup of 465115b8 or earlier still follows the last holder until `ALTER PUBLICATION`.
+Storing them for every table that has ever had a name needs no such read, but takes quadratic time for a table that is rebuilt often. A backup of 465115b8 or earlier has no such record, so its entries start at the first table that has the name in the restored cluster.
 
-**Tests.** `stores/test_successor_tables.py`.
+**Tests.** `stores/test_successor_tables.py` and `stores/test_scratch_tables_across_restores.py`.

@@ -131,6 +131,15 @@ def read_items(store, till):
     [
         pytest.param([RENAME_ITEMS, *PASS_THROUGH_NAME], ITEM_ROWS, id="renamed"),
         pytest.param([RENAME_ITEMS, *SCRATCH_COPY], ITEM_ROWS, id="scratch_copy"),
+        pytest.param(
+            [
+                RENAME_ITEMS,
+                *PASS_THROUGH_NAME,
+                "ALTER TABLE salaries RENAME TO archive; CREATE TABLE salaries (LIKE archive)",
+            ],
+            ITEM_ROWS,
+            id="rotated_scratch_table",
+        ),
         pytest.param(["DROP TABLE items", *PASS_THROUGH_NAME], "42P01", id="dropped"),
         pytest.param(
             [ROTATION, "ALTER TABLE items RENAME TO prices", *PASS_THROUGH_NAME],
@@ -195,6 +204,7 @@ HISTORIES_WITH_RESTORES = {
         ],
         [],
     ),
+    "before_a_view": (["DROP TABLE items", RESTORE, "CREATE VIEW items AS SELECT 1 AS one"], "42P01"),
     "after_a_drop": (["DROP TABLE items", *PASS_THROUGH_NAME, RESTORE], "42P01"),
 }
 
