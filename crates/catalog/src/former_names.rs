@@ -87,14 +87,17 @@ impl Catalog {
             Some(ids) => ids.values().copied().collect(),
             None if self.list_claimant_ids(name).contains(&listed_id) => vec![listed_id],
             // The backup lacks the listed table, or is of an earlier release.
-            None => Vec::from_iter(self.list_claimant_ids(name).next().or(table_ids.get(name).copied())),
+            None => {
+                Vec::from_iter(self.list_claimant_ids(name).next().or(table_ids.get(name).copied()))
+            }
         };
         let (mut last_id, mut is_heir) = (ids.last().copied(), true);
         while let Some(&Handover { successor_id, kind }) =
             last_id.and_then(|id| handovers.get(&(id, name.to_owned())))
         {
             last_id = Some(successor_id);
-            is_heir = kind == HandoverKind::Replacement || is_heir && kind != HandoverKind::Unrelated;
+            is_heir =
+                kind == HandoverKind::Replacement || is_heir && kind != HandoverKind::Unrelated;
             if is_heir {
                 ids.retain(|_| kind == HandoverKind::Related);
                 ids.push(successor_id);
@@ -206,7 +209,11 @@ impl Catalog {
         let [columns, holder_columns] = [id, holder_id].map(|id| self.list_column_names(id));
         if columns.is_subset(&holder_columns) || holder_columns.is_subset(&columns) {
             for former_name in &self.list_former_names(id).cloned().collect_vec() {
-                self.record_replaced_table(id, former_name, build_handover(HandoverKind::Succession));
+                self.record_replaced_table(
+                    id,
+                    former_name,
+                    build_handover(HandoverKind::Succession),
+                );
                 self.former_names.handovers.remove(&(holder_id, former_name.clone()));
                 self.former_names.table_ids.insert(former_name.clone(), holder_id);
             }
@@ -219,10 +226,11 @@ impl Catalog {
         if let Some(former_id) = self.former_names.table_ids.remove(name)
             && former_id != id
         {
-            let kind = match self.list_column_names(former_id).is_disjoint(&self.list_column_names(id)) {
-                true => HandoverKind::Unrelated,
-                false => HandoverKind::Related,
-            };
+            let kind =
+                match self.list_column_names(former_id).is_disjoint(&self.list_column_names(id)) {
+                    true => HandoverKind::Unrelated,
+                    false => HandoverKind::Related,
+                };
             self.record_replaced_table(former_id, name, Handover { successor_id: id, kind });
         }
     }
@@ -239,7 +247,8 @@ impl Catalog {
     fn list_column_names(&self, id: TableId) -> HashSet<String> {
         let Some(table) = self.resolve_last_copy(id) else { return HashSet::new() };
         let columns = table.schema.columns.iter().enumerate();
-        let columns = columns.filter(|(index, column)| !column.is_hidden && !table.is_column_dropped(*index));
+        let columns =
+            columns.filter(|(index, column)| !column.is_hidden && !table.is_column_dropped(*index));
         columns.map(|(_, column)| column.name.clone()).collect()
     }
 

@@ -10,7 +10,6 @@ use rumordb_catalog::ColumnSpecification;
 use rumordb_types::compression::{compress_frame, decompress_frame};
 use rumordb_types::hash::hash_bytes;
 use rumordb_types::{ColumnId, SqlError, SqlResult, SqlState, TableId, Value};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::transaction::WriteKind;
@@ -70,6 +69,10 @@ pub struct Batch {
     /// In the first batch of a connection, the cut of the local copy. It has the definitions that the store
     /// knows, so a gateway that lacks it rejects no entry.
     pub copy_cut: Option<String>,
+    /// With `predecessor_cut`, the boot of the last of those entries, if that is known. It follows the
+    /// [`Request`], where a gateway that does not know it ignores it.
+    #[serde(skip)]
+    pub predecessor_boot_id: Option<BootId>,
 }
 
 /// The response to a [`Batch`].
@@ -189,12 +192,22 @@ impl RowChange {
 impl Request {
     /// Returns the message.
     pub fn encode_message(&self) -> SqlResult<Vec<u8>> {
-        encode_message(self)
+        match self {
+            Self::Forward(Batch { predecessor_boot_id: Some(id), .. }) => {
+                encode_message(&(self, id))
+            }
+            _ => encode_message(self),
+        }
     }
 
     /// Decodes the message of a store, which is not trusted.
     pub fn decode_message(message: &[u8]) -> SqlResult<Self> {
-        decode_message(message, MAX_REQUEST_BYTES)
+        let bytes = decompress_message(message, MAX_REQUEST_BYTES)?;
+        let (mut request, rest) = postcard::take_from_bytes(&bytes).map_err(build_message_error)?;
+        if let Self::Forward(batch) = &mut request {
+            batch.predecessor_boot_id = postcard::from_bytes(rest).ok();
+        }
+        Ok(request)
     }
 }
 
@@ -205,7 +218,8 @@ impl Response {
     }
 
     pub(crate) fn decode_message(message: &[u8]) -> SqlResult<Self> {
-        decode_message(message, MAX_RESPONSE_BYTES)
+        let bytes = decompress_message(message, MAX_RESPONSE_BYTES)?;
+        postcard::from_bytes(&bytes).map_err(build_message_error)
     }
 }
 
@@ -237,12 +251,11 @@ fn encode_message(value: &impl Serialize) -> SqlResult<Vec<u8>> {
     Ok([&[PROTOCOL_VERSION], &frame[..]].concat())
 }
 
-fn decode_message<T: DeserializeOwned>(message: &[u8], max_length: usize) -> SqlResult<T> {
+fn decompress_message(message: &[u8], max_length: usize) -> SqlResult<Vec<u8>> {
     let [PROTOCOL_VERSION, frame @ ..] = message else {
         return Err(build_message_error(format!("expected protocol version {PROTOCOL_VERSION}")));
     };
-    let bytes = decompress_frame(frame, &[], max_length).map_err(build_message_error)?;
-    postcard::from_bytes(&bytes).map_err(build_message_error)
+    decompress_frame(frame, &[], max_length).map_err(build_message_error)
 }
 
 #[cfg(test)]

@@ -65,12 +65,14 @@ impl Store {
         replication_timeout: &mut Duration,
     ) -> SqlResult<Infallible> {
         let (mut sent_sequence, mut predecessor_cut) = self.get_replicated_position();
+        let mut predecessor_boot_id = self.outbox.find_released_boot_id(sent_sequence);
         let mut copy_cut = self.get_copy_cut();
         let (mut applied, mut progress_time) = ((0, 0), Instant::now());
         loop {
             let (start_time, outbox) = (tokio::time::Instant::now(), self.outbox.clone());
             let mut batch = run_blocking(move || outbox.read_batch(sent_sequence, applied)).await?;
             (batch.predecessor_cut, batch.copy_cut) = (predecessor_cut.take(), copy_cut.take());
+            batch.predecessor_boot_id = predecessor_boot_id.take();
             let (boot_id, mut end_sequence, mut is_last) =
                 (batch.boot_id, batch.end_sequence, batch.is_last);
             let last_sequence = batch.entries.last().map_or(0, |(sequence, _)| *sequence);

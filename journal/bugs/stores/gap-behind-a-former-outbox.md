@@ -1,4 +1,4 @@
-# A restored cluster lists no gap for a store whose disk was replaced
+# A restored cluster listed no gap for a store whose disk was replaced
 
 ## Found by
 
@@ -12,10 +12,13 @@ A sale that was forwarded after the backup is missing, and `system.store_rejecti
 
 A new outbox starts at sequence 1, and the gateway compares with the largest sequence of all receipts, also those of the former outbox.
 
-## Why it is open
+## Fix
 
-No receipt names its outbox. The newest boot cannot stand for it, because a boot without sales has the sequence 0 and would report a false gap. The store would have to send the boot of its last released entry.
+The store keeps the boot of its last removed entry in `outbox/released_entry`, and sends it in an optional last field of its first batch. The gateway compares only with the receipts of that boot.
+If it has none, the rejection names no first sequence. The newest boot cannot stand for the outbox, because a boot without sales has the sequence 0 and would report a false gap.
+
+It costs one fsync for each removal of files. A store or a gateway of 465115b8 compares with all receipts.
 
 ## Tests
 
-`test_restored_cluster_lists_the_gap_of_a_store[new_disk]`, an expected failure.
+`stores/test_gaps_after_a_new_disk.py`.

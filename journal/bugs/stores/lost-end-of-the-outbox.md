@@ -19,7 +19,8 @@ The cluster rejects the lost entries with `XX001` unless it has them already.
 
 A missing last file has [a fix of its own](missing-last-outbox-file.md).
 
-A range of lost entries gets one rejection, without a count (`stores/test_lost_outbox_entry_count.py`, an expected failure). No fix was tried.
+A range of lost entries first got one rejection, without a count. A batch now has an empty entry for each missing sequence (`stores/test_lost_outbox_entry_count.py`).
+So the start of a gap must be exact: `outbox/released_entry` names the last removed entry, or the loss of the only file would list all sales that the store has ever forwarded (`removed_entries_do_not_count_as_lost`).
 
 ## Tests
 

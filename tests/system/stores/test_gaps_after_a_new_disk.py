@@ -8,14 +8,10 @@ from support.loading import restore_backup, write_backup
 from support.shops import start_shop
 from support.stores import list_sale_ids, wait_until_complete
 
-HIDDEN_GAP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the receipts of a former outbox hide the gap"
-)
-
 
 @pytest.mark.parametrize(
     "is_disk_replaced",
-    [pytest.param(True, marks=HIDDEN_GAP, id="new_disk"), pytest.param(False, id="control")],
+    [pytest.param(True, id="new_disk"), pytest.param(False, id="control")],
 )
 def test_restored_cluster_lists_the_gap_of_a_store(
     start_cluster, start_store, tmp_path, is_disk_replaced
@@ -44,3 +40,22 @@ def test_restored_cluster_lists_the_gap_of_a_store(
     wait_until_complete(office)
     error_codes = fetch_rows(office, "SELECT error_code FROM system.store_rejections")
     assert 20 in list_sale_ids(office) or error_codes == [("58R01",)]
+
+
+def test_restored_cluster_lists_no_gap_if_it_has_all_sales(start_cluster, start_store, tmp_path):
+    cluster, store, _, _ = start_shop(start_cluster, start_store, memory_mib=256)
+    for sale_id in range(2):
+        store.connect().execute(f"INSERT INTO sales VALUES ({sale_id}, 17)")
+        store.wait_until_forwarded()
+        store.wait_for_copy_updates(3)
+        store.kill()
+        store.start()
+    write_backup(cluster, tmp_path / "backup")
+    cluster.kill_nodes()
+    restored = start_cluster(1, memory_mib=256)
+    restore_backup(restored, tmp_path / "backup")
+    store.set_gateways(restored)
+    office = restored.connect()
+    wait_until_complete(office)
+    assert list_sale_ids(office) == [0, 1]
+    assert fetch_rows(office, "TABLE system.store_rejections") == []

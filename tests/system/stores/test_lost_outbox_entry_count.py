@@ -5,15 +5,8 @@ from support.cluster import fetch_value
 from support.shops import start_shop
 from support.stores import list_sale_ids
 
-SEVERAL = pytest.param(
-    5,
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the last lost entry is listed"
-    ),
-)
 
-
-@pytest.mark.parametrize("lost_count", [1, SEVERAL])
+@pytest.mark.parametrize("lost_count", [1, 5])
 def test_each_lost_entry_is_rejected(start_cluster, start_store, lost_count):
     _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
     store.set_links()

@@ -50,7 +50,9 @@ def test_renamed_table_stays_published_after_a_backup_of_the_previous_release(
     target = start_cluster(1, memory_mib=256)
     restore_backup(target, tmp_path / "backup")
     target.run_statements(
-        "ALTER TABLE items RENAME TO products", "CREATE TABLE items (LIKE products)", "DROP TABLE items"
+        "ALTER TABLE items RENAME TO products",
+        "CREATE TABLE items (LIKE products)",
+        "DROP TABLE items",
     )
     target.run_statements("UPDATE products SET price = 11 WHERE item_id = 1")
     store.set_gateways(target)

@@ -204,7 +204,10 @@ HISTORIES_WITH_RESTORES = {
         ],
         [],
     ),
-    "before_a_view": (["DROP TABLE items", RESTORE, "CREATE VIEW items AS SELECT 1 AS one"], "42P01"),
+    "before_a_view": (
+        ["DROP TABLE items", RESTORE, "CREATE VIEW items AS SELECT 1 AS one"],
+        "42P01",
+    ),
     "after_a_drop": (["DROP TABLE items", *PASS_THROUGH_NAME, RESTORE], "42P01"),
 }
 

@@ -48,7 +48,9 @@ def test_sale_at_the_lost_end_of_the_outbox_is_rejected(start_cluster, start_sto
     assert fetch_rows_or_sqlstate(till, "SELECT sale_id FROM local.sales") == "55000"
     store.set_links(0)
     store.wait_until_forwarded()
-    assert fetch_rows(office, "SELECT error_code FROM system.store_rejections") == [("XX001",)]
+    lost_sequences = [1, 2] if damage == "missing" else [2]
+    query = "SELECT sequence, error_code FROM system.store_rejections ORDER BY 1"
+    assert fetch_rows(office, query) == [(sequence, "XX001") for sequence in lost_sequences]
     expected_rows = [(3,)] if damage == "missing" else [(1,), (3,)]
     for connection, table in [(office, "sales"), (till, "local.sales")]:
         wait_for_rows(connection, f"SELECT sale_id FROM {table} ORDER BY 1", expected_rows)

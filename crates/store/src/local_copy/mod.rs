@@ -1,7 +1,7 @@
 //! The published rows at a store, in the tables of a one-node cluster.
 //!
 //! The copy equals one cut of the cluster, plus the outbox entries after the *covered sequence*. Those are
-//! applied before the next query, so a till's commit waits for no second fsync. Their writes are *pending*.
+//! applied before the next query, so a till's commit waits for no further fsync. Their writes are *pending*.
 //! Once a cut covers an entry, its keys get the rows of that cut, because the cluster may have rejected or
 //! overwritten it. `keys` has the state that allows this.
 //!

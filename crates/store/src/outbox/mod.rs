@@ -2,7 +2,7 @@
 //!
 //! The name of a file has its first sequence and its boot. Sequences ascend across boots, because the last
 //! file is never removed. A file is never appended to after a restart or a failed write, so only its last
-//! frames can be torn. Concurrent appends share one write and one fsync.
+//! frames can be torn. Concurrent appends share one write and its fsyncs.
 
 mod frame;
 mod position_file;
@@ -35,11 +35,17 @@ const CHECKED_IDENTITY_FILE: &str = "outbox/identity.checked";
 const RELEASED_CUT_FILE: &str = "outbox/released_cut";
 /// Names the last acknowledged entry, so that a start detects a missing, zeroed or truncated last file.
 const LAST_ENTRY_FILE: &str = "outbox/last_entry";
+/// Names the last entry of the removed files.
+const RELEASED_ENTRY_FILE: &str = "outbox/released_entry";
+/// Stands for the boot of that entry if an earlier release has removed it, or if that file was lost.
+const UNKNOWN_BOOT_ID: BootId = 0;
 const FORMAT_VERSION: u32 = 1;
 /// A file ends with the write that reaches this size.
 const FILE_BYTES: u64 = 256 << 10;
 /// A batch ends with the entry that reaches this size.
 const BATCH_BYTES: usize = 1 << 20;
+/// A lost entry counts as this large in a batch, because it becomes a rejection.
+const LOST_ENTRY_BYTES: usize = 256;
 /// Appends leave this part of the disk's reserve free, as a divisor. The local copy leaves all of it, so
 /// it cannot take the space of the tills, and releasing entries always has room.
 const RESERVE_DIVISOR: u64 = 2;
@@ -64,6 +70,7 @@ pub struct Outbox {
     earlier_boots: Vec<(BootId, u64)>,
     last_sequence: AtomicU64,
     last_entry_file: PositionFile,
+    released_entry_file: PositionFile,
     released_sequence: AtomicU64,
     /// The last entry that the local copy could not decode.
     damaged_sequence: AtomicU64,
@@ -81,8 +88,15 @@ impl Outbox {
         check_identity(&*file_system, store_id)?;
         let names = file_system.list_directory(Path::new(DIRECTORY))?;
         let mut files = BTreeMap::new();
-        let (mut last_sequence, mut empty_files) = (0, BTreeMap::new());
-        for (first_sequence, boot_id) in names.iter().filter_map(|name| parse_file_name(name)) {
+        let mut stored_files = names.iter().filter_map(|name| parse_file_name(name)).collect_vec();
+        let released_entry_file = PositionFile::open(&*file_system, RELEASED_ENTRY_FILE);
+        let removed_sequence = released_entry_file.read_entry().map_or(0, |(_, sequence)| sequence);
+        // A power loss can undo the removal of only some files, whose successors would then count as lost.
+        if stored_files.iter().any(|&(first_sequence, _)| first_sequence == removed_sequence + 1) {
+            stored_files.retain(|&(first_sequence, _)| first_sequence > removed_sequence);
+        }
+        let (mut last_sequence, mut empty_files) = (removed_sequence, BTreeMap::new());
+        for (first_sequence, boot_id) in stored_files {
             // The previous process may have ended between a write and its fsync.
             file_system.open_file(&build_path(first_sequence, boot_id))?.sync_data()?;
             let entries = read_entries(&*file_system, first_sequence, boot_id)?;
@@ -120,6 +134,9 @@ impl Outbox {
         let ends = files.keys().skip(1).map(|next| next - 1).chain([last_sequence]);
         let boots = files.values().copied().zip(ends);
         let released_sequence = files.keys().next().map_or(last_sequence, |first| first - 1);
+        if released_sequence != removed_sequence {
+            released_entry_file.write_durable_entry((UNKNOWN_BOOT_ID, released_sequence));
+        }
         let outbox = Self {
             released_cut: read_released_cut(&*file_system, released_sequence).into(),
             earlier_boots: boots
@@ -128,6 +145,7 @@ impl Outbox {
             released_sequence: released_sequence.into(),
             last_sequence: last_sequence.into(),
             last_entry_file,
+            released_entry_file,
             damaged_sequence: 0.into(),
             has_lost_last_entries: lost_entry.is_some(),
             file_system,
@@ -173,6 +191,14 @@ impl Outbox {
     pub(crate) fn find_boot_id(&self, sequence: u64) -> Option<BootId> {
         let boot_id = self.files.read().range(..=sequence).next_back().map(|(_, &id)| id);
         boot_id.filter(|_| sequence <= self.get_last_sequence())
+    }
+
+    /// Does the same, also for the last entry of the removed files.
+    pub(crate) fn find_released_boot_id(&self, sequence: u64) -> Option<BootId> {
+        self.find_boot_id(sequence).or_else(|| {
+            let (boot_id, removed_sequence) = self.released_entry_file.read_entry()?;
+            (removed_sequence == sequence && boot_id != UNKNOWN_BOOT_ID).then_some(boot_id)
+        })
     }
 
     /// Records that decoding the entry with `sequence` fails with `error`.
@@ -247,25 +273,20 @@ impl Outbox {
             let omitted_end = if boot_id == applied.0 { applied.1 } else { 0 };
             let sequences =
                 first_sequence.max(start_sequence.max(omitted_end) + 1)..=end.min(last_sequence);
-            let mut entries = match sequences.is_empty() {
+            let mut entries = BTreeMap::from_iter(match sequences.is_empty() {
                 true => Vec::new(),
                 false => read_entries(&*self.file_system, first_sequence, boot_id)?,
-            };
-            entries.retain(|(sequence, _)| sequences.contains(sequence));
-            // The end of the file is lost. The gateway lists an empty entry as damaged.
-            if !sequences.is_empty()
-                && entries.last().is_none_or(|entry| entry.0 < *sequences.end())
-            {
-                entries.push((*sequences.end(), Bytes::new()));
-            }
-            for (sequence, entry) in entries {
+            });
+            for sequence in sequences.clone() {
+                // A lost entry is empty, which the gateway lists as damaged.
+                let entry = entries.remove(&sequence).unwrap_or_default();
                 if !batch.entries.is_empty()
                     && (boot_id != batch.boot_id || byte_count >= BATCH_BYTES)
                 {
                     return Ok(Batch { is_last: false, ..batch });
                 }
                 (batch.boot_id, batch.end_sequence) = (boot_id, sequence);
-                byte_count += entry.len();
+                byte_count += if entry.is_empty() { LOST_ENTRY_BYTES } else { entry.len() };
                 batch.entries.push((sequence, entry));
             }
             batch.end_sequence = batch.end_sequence.max(*sequences.end());
@@ -311,10 +332,12 @@ impl Outbox {
             *active_file = self.create_file().ok().map(|file| (file, 0));
         }
         drop(active_file);
-        let mut files = self.files.write();
-        let first_kept = files.range(..=sequence + 1).next_back().map_or(0, |(&first, _)| first);
-        let released = files.extract_if(..first_kept, |_, _| true).collect_vec();
+        let files = self.files.read();
+        let mut first_files = files.range(..=sequence + 1).rev().map(|(&first, &id)| (first, id));
+        let Some(((first_kept, _), (_, boot_id))) = first_files.next_tuple() else { return Ok(()) };
         drop(files);
+        self.released_entry_file.write_durable_entry((boot_id, first_kept - 1));
+        let released = self.files.write().extract_if(..first_kept, |_, _| true).collect_vec();
         for (first_sequence, boot_id) in released {
             match self.file_system.remove_file(&build_path(first_sequence, boot_id)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -387,7 +410,7 @@ impl Outbox {
             });
         }
         *active_file = Some((file, length + frames.len() as u64));
-        self.last_entry_file.write_entry((self.boot_id, sequence));
+        self.last_entry_file.write_durable_entry((self.boot_id, sequence));
         self.last_sequence.store(sequence, Ordering::Release);
         Ok(())
     }
@@ -495,6 +518,10 @@ mod tests {
         batch.entries.iter().map(|entry| entry.0).collect()
     }
 
+    fn list_lost_entries(sequences: std::ops::RangeInclusive<u64>) -> Vec<(u64, Bytes)> {
+        sequences.map(|sequence| (sequence, Bytes::new())).collect()
+    }
+
     #[test]
     fn batch_has_one_boot_and_omits_applied_entries() {
         let file_system = Arc::default();
@@ -524,7 +551,7 @@ mod tests {
         outbox.release_entries(4).unwrap();
         let outbox = start_boot(&file_system, 1);
         assert_eq!(list_sequences(&outbox.read_batch(0, NO_OMISSION).unwrap()), [5]);
-        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 4);
+        assert_eq!(file_system.list_directory(Path::new(DIRECTORY)).unwrap().len(), 5);
     }
 
     #[test]
@@ -588,7 +615,7 @@ mod tests {
         file_system.replace_file(&build_path(1, first_id), &[0; 75]).unwrap();
         file_system.replace_file(Path::new(IDENTITY_FILE), b"forlat 1 of store 17").unwrap();
         let batch = start_boot(&file_system, 0).read_batch(0, NO_OMISSION).unwrap();
-        assert_eq!((batch.boot_id, batch.entries), (first_id, vec![(3, Bytes::new())]));
+        assert_eq!((batch.boot_id, batch.entries), (first_id, list_lost_entries(1..=3)));
     }
 
     #[test]
@@ -599,7 +626,36 @@ mod tests {
         file_system.remove_file(&build_path(3, second_id)).unwrap();
         for _ in 0..2 {
             let batch = start_boot(&file_system, 1).read_batch(0, (first_id, 2)).unwrap();
-            assert_eq!((batch.boot_id, batch.entries), (second_id, vec![(5, Bytes::new())]));
+            assert_eq!((batch.boot_id, batch.entries), (second_id, list_lost_entries(3..=5)));
+        }
+    }
+
+    #[test]
+    fn entries_that_are_lost_with_the_power_are_damaged_entries() {
+        let file_system = Arc::<MemoryFileSystem>::default();
+        let boot_id = start_boot(&file_system, 3).boot_id;
+        let file_system = Arc::new(file_system.copy_durable_state());
+        file_system.replace_file(&build_path(1, boot_id), &[]).unwrap();
+        let batch = start_boot(&file_system, 0).read_batch(0, NO_OMISSION).unwrap();
+        assert_eq!((batch.boot_id, batch.entries), (boot_id, list_lost_entries(1..=3)));
+    }
+
+    #[test]
+    fn removed_entries_do_not_count_as_lost() {
+        let file_system = Arc::<MemoryFileSystem>::default();
+        let first_id = start_boot(&file_system, 2).boot_id;
+        let first_file = file_system.read_file(&build_path(1, first_id)).unwrap();
+        let second_id = start_boot(&file_system, 2).boot_id;
+        let outbox = start_boot(&file_system, 2);
+        outbox.release_entries(4).unwrap();
+        let restored = Arc::new(file_system.copy_durable_state());
+        restored.replace_file(&build_path(1, first_id), &first_file).unwrap();
+        let _ = restored.remove_file(&build_path(3, second_id));
+        file_system.remove_file(&build_path(5, outbox.boot_id)).unwrap();
+        for file_system in [restored, file_system] {
+            let outbox = start_boot(&file_system, 0);
+            assert_eq!(list_sequences(&outbox.read_batch(0, NO_OMISSION).unwrap()), [5, 6]);
+            assert_eq!(outbox.find_released_boot_id(4), Some(second_id));
         }
     }
 

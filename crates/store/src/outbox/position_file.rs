@@ -7,7 +7,7 @@ use rumordb_filesystem::{File, FileSystem};
 
 use crate::message::{BootId, append_checksum, verify_checksum};
 
-/// The file is not synchronized, so after a power loss it can name an earlier entry.
+/// A store runs without the file, so a failed write is only logged.
 pub(crate) struct PositionFile {
     name: &'static str,
     file: Option<Arc<dyn File>>,
@@ -33,6 +33,15 @@ impl PositionFile {
         Some((BootId::from_le_bytes(*boot_id), u64::from_le_bytes(sequence.try_into().ok()?)))
     }
 
+    /// Does what [`Self::write_entry`] does, and synchronizes the file.
+    pub fn write_durable_entry(&self, entry: (BootId, u64)) {
+        self.write_entry(entry);
+        if let Some(Err(error)) = self.file.as_ref().map(|file| file.sync_data()) {
+            tracing::warn!(%error, file = self.name, "cannot synchronize a position in the outbox");
+        }
+    }
+
+    /// After a power loss, the file can name an earlier entry.
     pub fn write_entry(&self, (boot_id, sequence): (BootId, u64)) {
         let contents = append_checksum([boot_id.to_le_bytes(), sequence.to_le_bytes()].concat());
         if let Some(Err(error)) = self.file.as_ref().map(|file| file.write_all_at(&contents, 0)) {

@@ -139,7 +139,9 @@ impl Forwarder {
                 batch.entries.first().map(|(sequence, _)| sequence.saturating_sub(1));
             let released_sequence =
                 first_sequence.unwrap_or(batch.end_sequence.min(i64::MAX as u64));
-            self.session.report_missing_entries(self.store_id, released_sequence).await?;
+            self.session
+                .report_missing_entries(self.store_id, batch.predecessor_boot_id, released_sequence)
+                .await?;
         }
         let replicated_cut = self.confirm_batches(&mut receipt)?;
         let has_entries = !batch.entries.is_empty();

@@ -71,18 +71,22 @@ impl Session {
 
     /// Commits a rejection if `store_id` has released its entries up to `released_sequence`, and no receipt has
     /// the last of them. They were forwarded to a former cluster after the backup that this one has restored.
+    ///
+    /// That entry is of `boot_id`, if the store knows it. A replaced disk has used its sequence in another boot.
     pub(super) async fn report_missing_entries(
         &mut self,
         store_id: i32,
+        boot_id: Option<BootId>,
         released_sequence: u64,
     ) -> SqlResult<()> {
+        let condition = boot_id.map(|id| format!("AND boot_id = '{id}'")).unwrap_or_default();
         let sql = format!(
             "INSERT INTO rumordb_stores.store_rejections \
              SELECT {store_id}, 0, {released_sequence}, now(), '{}', \
-                 'transactions ' || (last_sequence + 1) || ' to {released_sequence} of the store were \
-                 forwarded to a former cluster, and this one lacks them', false, '-- not stored' \
+                 'transactions ' || coalesce((nullif(last_sequence, 0) + 1)::text, 'up') \
+                 || ' to {released_sequence} of the store were forwarded to a former cluster, and this one lacks them', false, '-- not stored' \
              FROM (SELECT coalesce(max(applied_sequence), 0) FROM rumordb_stores.receipts \
-                 WHERE store_id = {store_id}) AS progress (last_sequence) \
+                 WHERE store_id = {store_id} {condition}) AS progress (last_sequence) \
              WHERE last_sequence < {released_sequence} ON CONFLICT DO NOTHING",
             SqlState::DATA_UNAVAILABLE
         );

@@ -116,6 +116,7 @@ impl SimulatedStore {
                     }
                     let entries = outbox.entries.iter().filter(|entry| entry.0 > sent_sequence);
                     let request = Request::Forward(Batch {
+                        predecessor_boot_id: None,
                         boot_id,
                         entries: entries.cloned().collect(),
                         end_sequence: outbox.last_sequence,
