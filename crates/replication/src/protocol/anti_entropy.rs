@@ -15,7 +15,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rumordb_types::{NodeId, PartitionId, VersionVector};
 
-use super::context::{Context, compute_backoff};
+use super::context::{Context, compute_backoff, compute_repetition_interval};
 use super::message::PullRequest;
 use super::rate_limiter::LinkReservation;
 use super::replicas::{Replica, Replicas};
@@ -69,6 +69,8 @@ struct Puller {
     /// The consecutive rounds in which no source had anything.
     empty_round_count: u32,
     next_round_time: Duration,
+    /// The earliest time of the next demands for a repair, and of the next ones that bypass the pushes.
+    demand_times: [Duration; 2],
 }
 
 struct Pull {
@@ -318,6 +320,7 @@ impl Puller {
             comparison_count: 0,
             empty_round_count: 0,
             next_round_time,
+            demand_times: Default::default(),
         }
     }
 
@@ -422,7 +425,7 @@ impl Puller {
     /// Asks the nodes of the missing origins for their logs, because no peer had the commits. A query
     /// that waits for published or bulk commits does not also wait for a push, which may be stuck.
     fn demand_repair(
-        &self,
+        &mut self,
         context: &mut Context,
         replicas: &Replicas,
         replica: &Replica,
@@ -431,6 +434,10 @@ impl Puller {
         let set = context.find_set(self.partition);
         let is_urgent =
             self.lane == Lane::Live && self.empty_round_count.is_multiple_of(URGENT_DEMAND_PERIOD);
+        let (demand_time, mut demand_count) = (&mut self.demand_times[usize::from(is_urgent)], 0);
+        if context.now < *demand_time {
+            return;
+        }
         for (origin, sequence) in goal.iter() {
             let owner = context.topology.find_origin_owner(origin);
             if replica.vector.get_sequence(origin) < sequence
@@ -442,8 +449,12 @@ impl Puller {
                     !(is_urgent && (is_published || Lane::of_origin(origin) == Lane::Bulk));
                 context
                     .send_control_message(owner, Message::Demand { set, origin, after, is_repair });
+                demand_count += 1;
             }
         }
+        // A few demands follow every round, so that a repair continues as soon as its deltas arrive.
+        let interval = compute_repetition_interval(INITIAL_BACKOFF, demand_count);
+        *demand_time = context.now + (interval - INITIAL_BACKOFF);
     }
 
     /// Pulls everything that the next peer has, which finds commits that no holder can publish.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rumordb_types::{CommitId, HybridTimestamp, NodeId, OriginId};
 use serde::{Deserialize, Serialize};
 
+use super::context::compute_repetition_interval;
 use super::frontier::Frontier;
 use super::message::Gossip;
 use super::node_set::NodeSet;
@@ -47,7 +48,6 @@ impl Protocol {
         if context.now < chains.request_time {
             return;
         }
-        chains.request_time = context.now + REQUEST_INTERVAL;
         let mut nodes = BTreeSet::new();
         for holder in self.holders.values().filter(|holder| holder.pusher.is_some()) {
             let links = holder.held.list_requirements().take(MIN_LINK_COUNT);
@@ -64,6 +64,8 @@ impl Protocol {
             }
         }
         nodes.remove(&context.node);
+        chains.request_time =
+            context.now + compute_repetition_interval(REQUEST_INTERVAL, nodes.len());
         if nodes.is_empty() {
             return chains.pushed.clear();
         }

@@ -25,6 +25,8 @@ use crate::{LayoutPhase, MirrorPlacement, ReplicationOptions};
 pub(super) const INTERNAL_REQUEST: RequestId = RequestId::MAX;
 
 const TRANSFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits each kind of repeated request to 100 a second, in a cluster of any size.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(10);
 
 pub(super) struct Context {
     pub node: NodeId,
@@ -171,7 +173,7 @@ impl Context {
     }
 
     pub fn suspect_node(&mut self, node: NodeId) {
-        let probe_time = self.start_timer(super::peers::MIN_SUSPICION_TIME);
+        let probe_time = self.start_timer(self.peers.compute_suspicion_time());
         self.peers.suspect_node(node, probe_time);
     }
 
@@ -199,6 +201,15 @@ impl Context {
         }
         next_time.into_iter().for_each(|time| _ = self.is_due(time));
     }
+}
+
+/// Returns the time after which `request_count` requests are repeated, which is at least `min_interval`.
+/// In an overload all nodes are late at once, and a fixed interval for each would sustain that overload.
+pub(super) fn compute_repetition_interval(
+    min_interval: Duration,
+    request_count: usize,
+) -> Duration {
+    min_interval.max(INTERVAL_PER_REQUEST * request_count as u32)
 }
 
 /// Returns `initial` doubled `failure_count` times, at most 10 seconds.

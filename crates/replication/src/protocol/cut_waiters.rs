@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rumordb_types::{NodeId, OriginId, PartitionId, SqlError, SqlState, VersionVector};
 
-use super::context::Context;
+use super::context::{Context, compute_repetition_interval};
 use super::frontier::Frontier;
 use super::replicas::Replicas;
 use super::sources::Sources;
@@ -109,12 +109,12 @@ impl CutWaiters {
 
     pub fn handle_source_reply(
         &mut self,
-        now: Duration,
+        context: &Context,
         source: (PartitionId, NodeId),
         ranges: Vec<LogRange>,
     ) {
         self.invalidate_waiters();
-        self.sources.handle_reply(now, source, ranges);
+        self.sources.handle_reply(context, source, ranges);
     }
 
     /// Ends the current waits at their timeouts, because storage has failed to apply deltas.
@@ -183,9 +183,10 @@ impl CutWaiters {
                 }
             }
         }
+        let timeout = compute_repetition_interval(DEMAND_TIMEOUT, demanded.len());
         for ((set, origin), (after, sequence, is_overdue)) in demanded {
             if self.demands.get(&(set, origin)).is_none_or(|&(awaited, _)| awaited <= after) {
-                self.demands.insert((set, origin), (sequence, context.start_timer(DEMAND_TIMEOUT)));
+                self.demands.insert((set, origin), (sequence, context.start_timer(timeout)));
                 let message = Message::Demand { set, origin, after, is_repair: false };
                 let mirrors = is_overdue.then(|| context.list_usual_mirrors(origin.get_node()));
                 for node in mirrors.into_iter().flatten().chain([origin.get_node()]) {

@@ -20,15 +20,18 @@ use std::time::Duration;
 use rumordb_types::{ClientId, CommitId, HybridTimestamp, NodeId, OriginId, VersionVector};
 use serde::{Deserialize, Serialize};
 
-use super::context::{Context, INTERNAL_REQUEST};
+use super::context::{Context, INTERNAL_REQUEST, compute_backoff, compute_repetition_interval};
 use super::frontier::Frontier;
 use super::message::Gossip;
 use super::node_set::NodeSet;
 use super::{Access, Message, Protocol};
 use crate::ClientToken;
 
-const LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// That interval doubles after each repetition but the first, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// The rounds of a node take turns in asking all nodes, unless those are at most this many.
+const MAX_UNLIMITED_NODE_COUNT: usize = 12;
 /// The time from a complete lookup to the next step. It limits the rate of lookups while another node
 /// keeps deferring commits.
 const STEP_DELAY: Duration = Duration::from_millis(50);
@@ -44,9 +47,13 @@ pub struct HeldCommits {
     pub(super) push_result: Option<(HybridTimestamp, NodeSet)>,
 }
 
-/// The running round of each client with deferred commits.
 #[derive(Default)]
-pub(super) struct Deferrals(BTreeMap<ClientId, Round>);
+pub(super) struct Deferrals {
+    /// The running round of each client with deferred commits.
+    rounds: BTreeMap<ClientId, Round>,
+    /// The earliest time at which a round asks all nodes. Each reply has a whole frontier.
+    broadcast_time: Duration,
+}
 
 #[derive(Default)]
 struct Round {
@@ -63,6 +70,10 @@ struct Round {
     replies: BTreeMap<NodeId, (u64, BTreeMap<OriginId, HeldCommits>)>,
     /// When the next lookup starts, or the next requests are sent.
     request_time: Duration,
+    /// How often the requests about the current `cut` have been sent.
+    request_count: u32,
+    /// Since when the round has waited for its turn to ask all nodes.
+    broadcast_queue_time: Option<Duration>,
 }
 
 impl Protocol {
@@ -73,14 +84,15 @@ impl Protocol {
         for (&origin, holder) in &mut self.holders {
             for (client, run) in holder.list_deferred_runs(gossiper.get_frontier()) {
                 clients.insert(client);
-                let round = deferrals.0.entry(client).or_default();
+                let round = deferrals.rounds.entry(client).or_default();
                 if !round.has_started && context.is_due(round.request_time) {
                     round.extend_cut(context, &run.build_token(origin));
                 }
             }
         }
-        deferrals.0.retain(|&client, round| {
+        deferrals.rounds.retain(|&client, round| {
             if !clients.contains(&client) {
+                round.lookup.iter().for_each(|&(id, ..)| self.clients.cancel_lookup(id));
                 return false;
             }
             let frontier = gossiper.get_frontier().clone();
@@ -120,6 +132,7 @@ impl Protocol {
             context.start_timer(REQUEST_INTERVAL);
             false
         });
+        deferrals.send_broadcasts(context, gossiper.get_frontier());
     }
 
     pub(super) fn answer_deferral_request(&mut self, sender: NodeId, id: u64, ends: &[CommitId]) {
@@ -139,27 +152,44 @@ impl Protocol {
         gossip: &Gossip,
     ) {
         self.gossiper.merge_state(&mut self.context, sender, gossip);
-        if let Some(round) = self.deferrals.0.values_mut().find(|round| round.id == id) {
+        if let Some(round) = self.deferrals.rounds.values_mut().find(|round| round.id == id) {
             round.replies.insert(sender, (gossip.layout.digest, held));
         }
     }
 }
 
 impl Deferrals {
+    /// Sends the requests of the rounds that have waited longest to all nodes, within the rate limit.
+    fn send_broadcasts(&mut self, context: &mut Context, frontier: &Frontier) {
+        let mut rounds: Vec<_> =
+            self.rounds.values_mut().filter(|round| round.broadcast_queue_time.is_some()).collect();
+        rounds.sort_by_key(|round| round.broadcast_queue_time);
+        for round in rounds {
+            if !context.is_due(self.broadcast_time) {
+                return;
+            }
+            let nodes: BTreeSet<_> = context.topology.list_nodes().collect();
+            let limited_count = nodes.len().saturating_sub(MAX_UNLIMITED_NODE_COUNT);
+            self.broadcast_time =
+                context.now + compute_repetition_interval(Duration::ZERO, limited_count);
+            round.broadcast_queue_time = None;
+            round.ask_nodes(
+                context,
+                nodes,
+                &Vec::from_iter(round.list_unpublished_commits(frontier)),
+            );
+        }
+    }
+
     /// Records the `answer` to the lookup `id` of a round.
     pub fn finish_lookup(&mut self, context: &mut Context, id: u64, answer: &ClientToken) {
-        for round in self.0.values_mut() {
+        for round in self.rounds.values_mut() {
             let Some((_, client, cut)) = round.lookup.take_if(|lookup| lookup.0 == id) else {
                 continue;
             };
-            let mut delay = LOOKUP_INTERVAL;
-            if answer.silent_writers.is_empty() {
-                round.resolved_cuts.insert(client, cut);
-                round.extend_cut(context, &answer.token.vector);
-                delay = STEP_DELAY;
-            }
-            round.has_started = !round.resolved_cuts.is_empty();
-            round.request_time = context.start_timer(delay);
+            round.resolved_cuts.insert(client, cut);
+            round.extend_cut(context, &answer.token.vector);
+            round.request_time = context.start_timer(STEP_DELAY);
         }
     }
 }
@@ -170,6 +200,7 @@ impl Round {
             self.cut.join(token);
             self.id = context.generate_id();
             self.replies.clear();
+            self.request_count = 0;
         }
     }
 
@@ -219,14 +250,17 @@ impl Round {
             && ends.iter().any(|&end| !self.is_described(end, frontier))
     }
 
-    /// Asks the owners of the origins of `ends`, or all nodes if an owner cannot publish its origin.
+    /// Asks the owners of the origins of `ends`. If an owner cannot publish its origin, it asks the usual
+    /// mirrors too, and all nodes when it is this round's turn.
     fn send_requests(&mut self, context: &mut Context, ends: &[CommitId], frontier: &Frontier) {
         if !context.is_due(self.request_time) {
             return;
         }
-        (self.has_started, self.request_time) = (true, context.start_timer(REQUEST_INTERVAL));
-        let mut nodes = BTreeSet::new();
-        for &end in ends {
+        let exponent = self.request_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        self.request_time = context.start_timer(compute_backoff(REQUEST_INTERVAL, exponent));
+        (self.has_started, self.request_count) = (true, self.request_count.saturating_add(1));
+        let (mut nodes, mut needs_broadcast) = (BTreeSet::new(), false);
+        for &end in ends.iter().filter(|&&end| self.find_push_result(end, frontier).is_none()) {
             let owner = context.topology.find_origin_owner(end.origin);
             nodes.insert(owner);
             let lacks_commits = self.replies.get(&owner).is_some_and(|(_, held)| {
@@ -238,10 +272,16 @@ impl Round {
                 || owner != end.origin.get_node()
                 || !context.peers.is_responsive(owner)
             {
-                nodes.extend(context.topology.list_nodes());
-                break;
+                nodes.extend(context.list_usual_mirrors(end.origin.get_node()));
+                needs_broadcast = true;
             }
         }
+        self.broadcast_queue_time =
+            needs_broadcast.then(|| self.broadcast_queue_time.unwrap_or(context.now));
+        self.ask_nodes(context, nodes, ends);
+    }
+
+    fn ask_nodes(&self, context: &mut Context, mut nodes: BTreeSet<NodeId>, ends: &[CommitId]) {
         nodes.retain(|&node| !context.peers.is_down(node));
         for node in nodes {
             let (id, ends) = (self.id, ends.to_vec());

@@ -405,7 +405,7 @@ impl Protocol {
                     .send_control_message(sender, Message::SourceReply { partition, ranges });
             }
             Message::SourceReply { partition, ranges } => {
-                self.cut_waiters.handle_source_reply(context.now, (partition, sender), ranges)
+                self.cut_waiters.handle_source_reply(context, (partition, sender), ranges)
             }
             Message::Forward { id, set, lane, ranges } if is_local(set) => {
                 replicas.handle_forward(context, sender, id, (set, lane), ranges);

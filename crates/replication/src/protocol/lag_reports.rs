@@ -12,7 +12,7 @@ use itertools::Itertools;
 use rumordb_types::NodeId;
 
 use super::Message;
-use super::context::Context;
+use super::context::{Context, compute_repetition_interval};
 use super::frontier::Frontier;
 use super::node_set::NodeSet;
 use super::peers::Peers;
@@ -62,9 +62,10 @@ impl LagReports {
             return;
         }
         self.update_unconfirmed_nodes(context);
+        let interval = compute_repetition_interval(RESEND_INTERVAL, self.ping_times.len());
         for (&node, time) in &mut self.ping_times {
             if !context.peers.is_down(node) && context.is_due(*time) {
-                *time = context.start_timer(RESEND_INTERVAL);
+                *time = context.start_timer(interval);
                 context.send_control_message(node, Message::Ping);
             }
         }

@@ -20,6 +20,8 @@ use super::{Lane, LogRange, Message, SetId};
 use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
 
 const ORIGIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Late replies lengthen that timeout up to this.
+const MAX_ORIGIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const FRONTIER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The time that a slow link takes for each byte of a reply to a demand.
 const REPLY_BYTE_DURATION: Duration = Duration::from_micros(10);
@@ -34,6 +36,9 @@ pub(super) struct OriginPublisher {
     request_time: Duration,
     /// When a mirror takes over, unless the origin's node answers.
     takeover_time: Option<Duration>,
+    /// When the oldest unanswered request was sent, and how long the last reply took.
+    unanswered_request_time: Option<Duration>,
+    reply_delay: Duration,
     /// The sequence that each replica has demanded commits after.
     demands: BTreeMap<(SetId, NodeId, Lane), u64>,
     /// The last reply to each replica in another region.
@@ -93,6 +98,8 @@ impl OriginPublisher {
             pusher: is_own.then(|| Pusher::new(context, origin, is_open)),
             request_time: context.now + compute_stall_timeout(context),
             takeover_time: None,
+            unanswered_request_time: None,
+            reply_delay: Duration::ZERO,
             demands: BTreeMap::new(),
             demand_replies: BTreeMap::new(),
             is_building: false,
@@ -126,8 +133,10 @@ impl OriginPublisher {
         self.pusher.iter_mut().for_each(Pusher::expedite_round);
     }
 
+    /// A late reply also ends a takeover. Otherwise every mirror would push every origin of an overloaded node.
     pub fn handle_origin_reply(&mut self, context: &Context, is_pushing: bool) {
-        if self.takeover_time.is_some() {
+        if let Some(request_time) = self.unanswered_request_time.take() {
+            self.reply_delay = context.now - request_time;
             self.takeover_time = (!is_pushing).then_some(context.now);
             self.pusher.take_if(|_| is_pushing);
         }
@@ -190,13 +199,22 @@ impl OriginPublisher {
     fn advance_takeover(&mut self, context: &mut Context) {
         let (origin, is_own) = (self.origin, self.origin.get_node() == context.node);
         let Some(from) = self.held.get_start().filter(|_| !is_own) else { return };
+        let is_down = || context.peers.is_down(context.topology.find_origin_owner(origin));
+        if let Some(time) = &mut self.takeover_time
+            && let Some(request_time) = self.unanswered_request_time.filter(|_| is_down())
+        {
+            *time = (request_time + ORIGIN_REQUEST_TIMEOUT).min(*time);
+        }
         if self.takeover_time.is_some_and(|time| context.is_due(time)) {
             self.takeover_time = None;
             self.pusher.get_or_insert_with(|| Pusher::new(context, origin, false));
         }
         if context.is_due(self.request_time) {
             self.request_time = context.start_aligned_timer(compute_stall_timeout(context));
-            self.takeover_time = Some(context.start_timer(ORIGIN_REQUEST_TIMEOUT));
+            let timeout =
+                (2 * self.reply_delay).clamp(ORIGIN_REQUEST_TIMEOUT, MAX_ORIGIN_REQUEST_TIMEOUT);
+            self.takeover_time.get_or_insert(context.start_timer(timeout));
+            self.unanswered_request_time.get_or_insert(context.now);
             let (node, to) = (context.topology.find_origin_owner(origin), self.held.get_end());
             context.send_control_message(
                 node,

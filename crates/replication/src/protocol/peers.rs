@@ -10,9 +10,10 @@ use std::time::Duration;
 use rumordb_types::NodeId;
 
 use super::Topology;
+use super::context::compute_repetition_interval;
 use super::node_set::NodeSet;
 
-pub(super) const MIN_SUSPICION_TIME: Duration = Duration::from_secs(1);
+const MIN_SUSPICION_TIME: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The states of all nodes. This node is never down or suspected.
@@ -139,6 +140,11 @@ impl Peers {
         self.is_changed = true;
     }
 
+    /// Returns the time from a new suspicion to its first probe.
+    pub fn compute_suspicion_time(&self) -> Duration {
+        compute_repetition_interval(MIN_SUSPICION_TIME, self.probe_times.len())
+    }
+
     pub fn suspect_node(&mut self, node: NodeId, probe_time: Duration) {
         if node != self.node && self.is_responsive(node) {
             tracing::debug!(%node, "suspecting a node that missed a deadline");
@@ -162,8 +168,9 @@ impl Peers {
     /// Returns the suspected nodes to probe at `now`, and the time of the next probe.
     pub fn take_due_probes(&mut self, now: Duration) -> (Vec<NodeId>, Option<Duration>) {
         let mut nodes = Vec::new();
+        let interval = compute_repetition_interval(PROBE_INTERVAL, self.probe_times.len());
         for (&node, time) in self.probe_times.iter_mut().filter(|(_, time)| **time <= now) {
-            *time = now + PROBE_INTERVAL;
+            *time = now + interval;
             nodes.push(node);
         }
         (nodes, self.probe_times.values().min().copied())

@@ -74,6 +74,9 @@ struct Stream {
     position: Option<u64>,
     state: StreamState,
     failure_count: u32,
+    /// The time that the last push took, if it used the live lane and exceeded the usual timeout. The next
+    /// push gets twice as long, so that a replica which stays slow is not sent every range repeatedly.
+    late_reply_delay: Duration,
     verification_time: Duration,
     unpushed_weight: u64,
     /// Whether the stream carries the backlog of an outage, which is reconciliation traffic.
@@ -92,6 +95,7 @@ struct Push {
     id: u64,
     head: NodeId,
     router: Option<NodeId>,
+    lane: Lane,
     start_time: Duration,
     request_time: Duration,
     timeout: Duration,
@@ -124,6 +128,7 @@ impl Pusher {
                 position,
                 state: StreamState::Idle { retry_time: Duration::ZERO },
                 failure_count: 0,
+                late_reply_delay: Duration::ZERO,
                 verification_time: context.now + VERIFICATION_INTERVAL,
                 unpushed_weight: 0,
                 is_reconciling: false,
@@ -199,7 +204,7 @@ impl Pusher {
                 }
                 stream.record_failure(context);
                 self.is_urgent = true;
-            } else if push.router.is_none() {
+            } else if push.lane == Lane::Bulk {
                 context.watch_transfer(push.head, push.id, push.start_time, &mut push.request_time);
             }
         }
@@ -311,14 +316,24 @@ impl Pusher {
     ) {
         self.last_scan = None;
         let Some(stream) = self.streams.get_mut(&set) else { return };
-        let StreamState::Pushing(Push { id: expected_id, to, weight, is_partial, .. }) =
-            stream.state
+        let StreamState::Pushing(Push {
+            id: expected_id,
+            to,
+            weight,
+            is_partial,
+            lane,
+            start_time,
+            ..
+        }) = stream.state
         else {
             return;
         };
         if id != expected_id {
             return;
         }
+        let delay = context.now - start_time;
+        let is_late = lane == Lane::Live && delay > compute_timeout(context, lane, weight);
+        stream.late_reply_delay = if is_late { delay } else { Duration::ZERO };
         let reported = stream.record_sequences(context, sequences);
         stream.verification_time = match to {
             Some(_) => context.now + VERIFICATION_INTERVAL,
@@ -419,16 +434,17 @@ impl Stream {
             let lane = Lane::of_origin(origin);
             (lane, lane.select_class(TrafficClass::Delta))
         };
-        let timeout = lane.get_forward_timeout()
-            + lane.get_mirror_timeout(4 * weight)
-            + context.topology.push_interval;
-        let timeout = (timeout * (1 + self.failure_count.min(4))).min(timeout + MAX_TIMEOUT_GROWTH);
+        let timeout = compute_timeout(context, lane, weight);
+        let timeout = (timeout * (1 + self.failure_count.min(4)))
+            .max(2 * self.late_reply_delay)
+            .min(timeout + MAX_TIMEOUT_GROWTH);
         let push = Push {
             id: context.generate_id(),
             head,
             router: context
                 .find_router(head, size)
                 .filter(|_| lane == Lane::Live && self.failure_count == 0),
+            lane,
             start_time: context.now,
             request_time: Duration::ZERO,
             timeout,
@@ -482,4 +498,11 @@ impl Stream {
         self.failure_count += 1;
         self.unpushed_weight = 0;
     }
+}
+
+/// Returns the timeout of a push of `weight` to a replica set without failures or late replies.
+fn compute_timeout(context: &Context, lane: Lane, weight: u64) -> Duration {
+    lane.get_forward_timeout()
+        + lane.get_mirror_timeout(4 * weight)
+        + context.topology.push_interval
 }

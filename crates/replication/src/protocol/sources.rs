@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rumordb_types::{NodeId, OriginId, PartitionId, VersionVector};
 
-use super::context::Context;
+use super::context::{Context, compute_repetition_interval};
 use super::{LogRange, Message, Protocol};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -21,16 +21,25 @@ pub(super) struct Sources {
     /// The commits that each node can supply to a partition, and when that report expires.
     replies: BTreeMap<(PartitionId, NodeId), (Vec<LogRange>, Duration)>,
     request_times: BTreeMap<PartitionId, Duration>,
+    /// When the nodes with the logs are next asked, and the interval before that.
+    log_request_times: BTreeMap<PartitionId, (Duration, Duration)>,
 }
 
 impl Sources {
     pub fn handle_reply(
         &mut self,
-        now: Duration,
+        context: &Context,
         source: (PartitionId, NodeId),
         ranges: Vec<LogRange>,
     ) {
-        self.replies.insert(source, (ranges, now + REPLY_LIFETIME));
+        let (partition, node) = source;
+        let interval = match context.topology.list_sources(context.node, partition).contains(&node)
+        {
+            true => Duration::ZERO,
+            false => self.log_request_times.get(&partition).map_or(Duration::ZERO, |times| times.1),
+        };
+        let lifetime = REPLY_LIFETIME + interval.saturating_sub(REQUEST_INTERVAL);
+        self.replies.insert(source, (ranges, context.now + lifetime));
     }
 
     pub fn expire_replies(&mut self, context: &mut Context) {
@@ -82,7 +91,14 @@ impl Sources {
             self.extend_vector(held, |(other, node)| *other == partition && nodes.contains(node));
         let remaining =
             missing.iter().filter(|&(origin, sequence)| reachable.get_sequence(origin) < sequence);
-        nodes.extend(remaining.map(|(origin, _)| context.topology.find_origin_owner(origin)));
+        let owners: BTreeSet<_> =
+            remaining.map(|(origin, _)| context.topology.find_origin_owner(origin)).collect();
+        let (log_request_time, interval) = self.log_request_times.entry(partition).or_default();
+        if *log_request_time <= context.now {
+            *interval = compute_repetition_interval(REQUEST_INTERVAL, owners.len());
+            *log_request_time = context.now + *interval;
+            nodes.extend(owners);
+        }
         let origins = missing.iter().map(|(origin, _)| origin).collect();
         let request = Message::SourceRequest { partition, origins };
         nodes.iter().for_each(|&node| context.send_control_message(node, request.clone()));

@@ -31,6 +31,8 @@ pub struct NetworkFaults {
     pub flapping_period: Option<Duration>,
     /// Each message is delayed by a random time up to this, which reorders them.
     pub jitter: Duration,
+    /// The additional delay of each message except those of membership, as in the queues of overloaded nodes.
+    pub message_delay: Duration,
     /// The additional delay of reconciliation traffic between regions, as on a saturated link.
     pub reconciliation_delay: Duration,
     /// The additional delay of batches between regions, as on a saturated link. Probes overtake them.
@@ -154,7 +156,8 @@ impl Cluster {
             return;
         }
         let delay = self.cross_regions((sender, receiver), class, bytes.len())
-            + self.get_link_queue_delay((sender, receiver));
+            + self.get_link_queue_delay((sender, receiver))
+            + class.map_or(Duration::ZERO, |_| self.faults.message_delay);
         for _ in 0..1 + u8::from(self.random.random_bool(probability)) {
             let is_delayed = self.random.random_bool(probability);
             let jitter = self.random.random_range(Duration::ZERO..=self.faults.jitter);

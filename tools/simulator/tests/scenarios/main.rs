@@ -8,6 +8,7 @@ mod damaged_disks;
 mod layout_changes;
 mod lost_logs;
 mod origins;
+mod overload;
 mod partial_frontiers;
 mod pooled_clients;
 mod random_runs;

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use itertools::Itertools;
 use rumordb_execution::{Executor, QueryId, TaskEnvironment};
@@ -26,6 +26,7 @@ use rumordb_types::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::hedge_backoff::HedgeBackoff;
 use super::protocol::{
     EncodedResponse, KeyedRow, OwnerGroup, ROW_SERVICE, Role, RowRequest, RowResponse,
     TableRequest, TableRows,
@@ -236,16 +237,20 @@ impl RequestSender<'_> {
         role: &Role,
         hedge_delay: Duration,
     ) -> SqlResult<R> {
+        let backoff = self.executor.get_node_state::<HedgeBackoff>();
         let race_calls = async {
-            let (mut nodes, mut calls) = (nodes.iter(), FuturesUnordered::new());
+            let (mut nodes, mut calls) = (nodes.iter().enumerate(), FuturesUnordered::new());
             let mut last_error = build_unavailable_error("no replica is reachable");
             loop {
-                if let Some(&node) = nodes.next() {
-                    calls.push(self.call_node(node, role));
+                if let Some((index, &node)) = nodes.next() {
+                    calls.push(self.call_node(node, role).map(move |result| (index, result)));
                 }
-                match timeout(hedge_delay, calls.next()).await {
-                    Ok(Some(Ok(response))) => return Ok(response),
-                    Ok(Some(Err(error))) => last_error = error,
+                match timeout(backoff.scale_delay(hedge_delay), calls.next()).await {
+                    Ok(Some((index, Ok(response)))) => {
+                        backoff.record_response(index, !calls.is_empty());
+                        return Ok(response);
+                    }
+                    Ok(Some((_, Err(error)))) => last_error = error,
                     Ok(None) => return Err(last_error),
                     Err(_) => {}
                 }
@@ -253,7 +258,8 @@ impl RequestSender<'_> {
         };
         let deadline = self.environment.map(|environment| environment.get_read_plan().deadline);
         let call_timeout = deadline.unwrap_or_default().limit_timeout(CALL_TIMEOUT);
-        timeout(call_timeout, race_calls).await.map_err(build_unavailable_error)?
+        let result = timeout(call_timeout, race_calls).await;
+        result.inspect_err(|_| backoff.record_useless_hedge()).map_err(build_unavailable_error)?
     }
 
     async fn call_node<R: OwnerResponse>(self, node: NodeId, role: &Role) -> SqlResult<R> {

@@ -32,6 +32,7 @@ mod evaluation;
 #[cfg(test)]
 mod fuzz_tests;
 mod gather;
+mod hedge_backoff;
 mod histories;
 mod history_protocol;
 mod history_relay;

@@ -19,13 +19,14 @@ use parking_lot::Mutex;
 use rumordb_types::{ClientId, NodeId, VersionVector};
 
 use super::listing::DirectoryCursor;
+use super::lookup::MirrorSearch;
 use super::outages::Outages;
 use super::read_leases::HeldLeases;
 use super::{
     ANNOUNCEMENT_TIMEOUT, Access, ClientMessage, OverdueNodes, REQUEST_TIMEOUT,
     compute_retry_delay, is_stable, scale_timeout, send_message,
 };
-use crate::protocol::context::Context;
+use crate::protocol::context::{Context, compute_repetition_interval};
 use crate::protocol::node_set::NodeSet;
 use crate::protocol::{Lane, View};
 use crate::worker::Job;
@@ -78,8 +79,18 @@ impl RemoteWriters {
 pub(super) struct Entry {
     /// When this node last learned that.
     pub update_time: Duration,
+    /// When it first did, since the entry last expired.
+    pub creation_time: Duration,
+    /// The last request to all nodes in place of that node.
+    pub mirror_search: Option<MirrorSearch>,
     /// When the entry stops counting, if it is dormant.
     expiry_time: Option<Duration>,
+}
+
+impl Entry {
+    fn new(now: Duration, expiry_time: Option<Duration>) -> Self {
+        Self { update_time: now, creation_time: now, mirror_search: None, expiry_time }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -218,14 +229,15 @@ impl Directory {
         writers: impl IntoIterator<Item = (ClientId, NodeId)>,
     ) {
         for (client, node) in writers.into_iter().filter(|&(_, node)| node != context.node) {
-            let entry = Entry { update_time: context.now, expiry_time: None };
-            let previous = self.entries.insert((client, node), entry);
-            self.addition_count += usize::from(previous.is_none());
-            if previous
-                .is_none_or(|entry| entry.expiry_time.is_some_and(|time| time <= context.now))
-            {
+            let entry = self.entries.entry((client, node)).or_insert_with(|| {
+                self.addition_count += 1;
+                Entry::new(context.now, Some(context.now))
+            });
+            if entry.expiry_time.take().is_some_and(|time| time <= context.now) {
+                entry.creation_time = context.now;
                 self.store_time.get_or_insert(context.now + STORE_DELAY);
             }
+            entry.update_time = context.now;
             self.summary.0.lock().clients.insert(client);
         }
     }
@@ -236,9 +248,13 @@ impl Directory {
         for writer in writers.into_iter().filter(|&(_, node)| node != context.node) {
             self.entries.entry(writer).or_insert_with(|| {
                 self.store_time.get_or_insert(context.now + STORE_DELAY);
-                Entry { update_time: context.now, expiry_time }
+                Entry::new(context.now, expiry_time)
             });
         }
+    }
+
+    pub fn record_mirror_search(&mut self, client: ClientId, node: NodeId, search: MirrorSearch) {
+        self.entries.entry((client, node)).and_modify(|entry| entry.mirror_search = Some(search));
     }
 
     pub fn make_entry_dormant(&mut self, client: ClientId, node: NodeId, now: Duration) {
@@ -308,13 +324,14 @@ impl Directory {
             }
         }
         if !self.unknown_nodes.is_empty() && context.is_due(self.next_request_time) {
-            self.next_request_time = context.start_timer(scale_timeout(context, REQUEST_TIMEOUT));
+            let mut request_count = 0;
             self.unknown_nodes.retain(|&node, _| !context.peers.states.removed.contains(node));
             for (&node, &id) in &self.unknown_nodes {
                 let (retry_count, retry_time) = self.retries.entry(node).or_default();
                 if !context.peers.is_down(node) && *retry_time <= context.now {
                     *retry_time = context.now + compute_retry_delay(context, *retry_count);
                     *retry_count += 1;
+                    request_count += 1;
                     let (send_time, is_first) = (context.now, !self.answered_nodes.contains(&node));
                     let cursor = self.cursors.get(&node).cloned();
                     send_message(
@@ -324,6 +341,9 @@ impl Directory {
                     );
                 }
             }
+            let timeout = scale_timeout(context, REQUEST_TIMEOUT);
+            self.next_request_time =
+                context.start_timer(compute_repetition_interval(timeout, request_count));
         }
         self.unattributed_commits.retain(|_, commits| !is_stable(view, commits));
 

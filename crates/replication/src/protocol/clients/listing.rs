@@ -56,7 +56,7 @@ impl Clients {
         let mut listed_nodes = previous_nodes.clone();
         listed_nodes.unite(&selected_nodes);
         let known_writers = self.directory.list_known_writers(context.now, |node, entry| {
-            let is_new = !previous_nodes.contains(node) || time <= entry.update_time;
+            let is_new = !previous_nodes.contains(node) || time <= entry.creation_time;
             unattributed_nodes.contains(node) || is_new && listed_nodes.contains(node)
         });
         writers.extend(known_writers.iter().filter(|(_, node)| unattributed_nodes.contains(*node)));

@@ -3,6 +3,13 @@
 //! A silent writer may still be running, and choose any node as its mirror at any time. So each lookup
 //! asks all nodes in its place. It also does that if the writer replies that its disk has lost commits.
 //!
+//! If one of those nodes is silent too, the lookup cannot be complete. That holds for nearly every lookup during
+//! a network partition or an overload. Such a lookup asks only the likely mirrors, and the nodes at which a
+//! recent request to all nodes has found writes.
+//!
+//! No client waits for the lookups of `deferrals`, which need a complete answer. Such a lookup repeats its requests
+//! until it has one, and keeps every reply of a writer, however late. So it ends in an overload too.
+//!
 //! A node forgets the clients of old commits, and a former mirror need not answer. The cut of a node
 //! that is catching up may lack those commits. Its lookups are then incomplete.
 
@@ -17,11 +24,26 @@ use super::{
     REQUEST_TIMEOUT, is_stable, scale_timeout, send_message,
 };
 use crate::ClientToken;
-use crate::protocol::context::Context;
+use crate::protocol::context::{Context, INTERNAL_REQUEST, compute_backoff};
 use crate::protocol::{RequestId, View};
 
 /// The directory has forgotten some of the writes after an older frontier.
 const MAX_EARLIER_FRONTIER_AGE: Duration = Duration::from_secs(3000);
+
+/// The pause before a retry. It doubles after each retry but the first, up to this many times.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_BACKOFF_EXPONENT: u32 = 2;
+/// The time for which a [`MirrorSearch`] counts, for each node of the cluster.
+const SEARCH_LIFETIME_PER_NODE: Duration = Duration::from_millis(100);
+
+/// The result of a request to all nodes about the writes of one client at one silent writer.
+#[derive(Clone)]
+pub(super) struct MirrorSearch {
+    /// The nodes that had some of those writes.
+    holders: BTreeSet<NodeId>,
+    is_writer_down: bool,
+    expiry_time: Duration,
+}
 
 pub(super) struct Lookup {
     pub request: RequestId,
@@ -30,10 +52,14 @@ pub(super) struct Lookup {
     /// Whether the read may use a frontier before the stable one, so that it needs the stable writes.
     includes_dormant: bool,
     writers: BTreeMap<NodeId, WriterRequests>,
+    start_time: Duration,
+    retry_count: u32,
+    /// No request is sent before this time.
+    pub retry_time: Duration,
 }
 
 /// The requests about one writer: to that node, or else to its mirrors.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct WriterRequests {
     send_time: Duration,
     /// The join of the replies so far.
@@ -42,6 +68,8 @@ struct WriterRequests {
     /// The possible mirrors that have not replied. It is `None` if the request went to the writer itself.
     unanswered_mirrors: Option<BTreeSet<NodeId>>,
     answered_nodes: BTreeSet<NodeId>,
+    /// The result so far, if the requests went to all nodes.
+    search: Option<MirrorSearch>,
     /// Whether the possible mirrors are those that the writer has reported before its exit.
     has_exit_report: bool,
     has_writes: bool,
@@ -54,6 +82,8 @@ struct WriterRequests {
     has_lost_writes: bool,
     /// Whether a reply shows that the client is active, or has writes that are not stable.
     has_recent_writes: bool,
+    /// Whether this has the writer's own reply, which counts also if the writer falls silent.
+    is_final: bool,
 }
 
 impl WriterRequests {
@@ -83,12 +113,47 @@ impl WriterRequests {
 }
 
 impl Lookup {
-    pub fn new(request: RequestId, client: ClientId, access: Access, view: &View) -> Self {
+    pub fn new(
+        request: RequestId,
+        client: ClientId,
+        access: Access,
+        view: &View,
+        start_time: Duration,
+    ) -> Self {
         let includes_dormant = access == Access::Read
             && view
                 .measure_earlier_frontier_age()
                 .is_some_and(|age| age < MAX_EARLIER_FRONTIER_AGE);
-        Self { request, client, access, includes_dormant, writers: BTreeMap::new() }
+        Self {
+            request,
+            client,
+            access,
+            includes_dormant,
+            writers: BTreeMap::new(),
+            start_time,
+            retry_count: 0,
+            retry_time: start_time,
+        }
+    }
+
+    /// Returns the lookup that continues this one if its answer is incomplete, unless a client waits for that.
+    pub fn prepare_retry(&self, now: Duration) -> Option<Self> {
+        let final_writers = self
+            .writers
+            .iter()
+            .filter(|(_, requests)| requests.is_final && !requests.is_incomplete);
+        let exponent = self.retry_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        (self.request == INTERNAL_REQUEST).then(|| Self {
+            writers: final_writers.map(|(&writer, requests)| (writer, requests.clone())).collect(),
+            retry_count: self.retry_count.saturating_add(1),
+            retry_time: now + compute_backoff(RETRY_INTERVAL, exponent),
+            ..*self
+        })
+    }
+
+    /// Ends the backoff, because a node has come back.
+    pub fn expedite_retry(&mut self) {
+        (self.retry_count, self.retry_time) = (0, Duration::ZERO);
     }
 
     /// Adds the nodes that have missed their deadline to `overdue_nodes`.
@@ -109,6 +174,9 @@ impl Lookup {
         directory: &Directory,
         overdue_nodes: &OverdueNodes,
     ) -> bool {
+        if !context.is_due(self.retry_time) {
+            return false;
+        }
         let (client, mut is_finished) = (self.client, true);
         for writer in directory.list_writers(
             context,
@@ -119,7 +187,9 @@ impl Lookup {
             let is_silent = overdue_nodes.is_silent(context, writer);
             // The reply of a writer that has fallen silent since may name unreachable commits.
             let has_failed = |requests: &WriterRequests| {
-                (is_silent || requests.has_lost_writes) && requests.unanswered_mirrors.is_none()
+                (is_silent || requests.has_lost_writes)
+                    && requests.unanswered_mirrors.is_none()
+                    && !requests.is_final
             };
             if self.writers.get(&writer).is_none_or(has_failed) {
                 let mut requests = WriterRequests { send_time: context.now, ..Default::default() };
@@ -133,14 +203,20 @@ impl Lookup {
                         // The read that follows must not wait for the writer's replicas.
                         None => context.suspect_node(writer),
                     }
-                    let mirrors = directory.outages.list_possible_mirrors(context, writer);
-                    requests.has_exit_report = directory.outages.find_exit_report(writer).is_some();
-                    requests.unanswered_mirrors = Some(mirrors.into_iter().collect());
-                    nodes.extend(context.topology.list_neighbors(writer));
+                    nodes.extend(self.choose_mirrors(
+                        context,
+                        (writer, &mut requests),
+                        directory,
+                        overdue_nodes,
+                    ));
+                }
+                let request = ClientMessage::TokenRequest { id, client, writer };
+                if self.request == INTERNAL_REQUEST && is_silent && !context.peers.is_down(writer) {
+                    send_message(context, writer, request.clone());
                 }
                 nodes.retain(|&node| !overdue_nodes.is_silent(context, node));
                 for node in nodes {
-                    send_message(context, node, ClientMessage::TokenRequest { id, client, writer });
+                    send_message(context, node, request.clone());
                     requests.awaited_nodes.insert(node);
                 }
                 self.writers.insert(writer, requests);
@@ -155,6 +231,41 @@ impl Lookup {
         is_finished
     }
 
+    /// Returns the nodes to ask in place of `writer`, and records in `requests` which must answer.
+    fn choose_mirrors(
+        &self,
+        context: &Context,
+        (writer, requests): (NodeId, &mut WriterRequests),
+        directory: &Directory,
+        overdue_nodes: &OverdueNodes,
+    ) -> Vec<NodeId> {
+        let mirrors = directory.outages.list_possible_mirrors(context, writer);
+        let has_silent_mirror = mirrors.iter().any(|&node| overdue_nodes.is_silent(context, node));
+        requests.has_exit_report = directory.outages.find_exit_report(writer).is_some();
+        requests.unanswered_mirrors = Some(mirrors.into_iter().collect());
+        let is_writer_down = context.peers.is_down(writer);
+        let search = (directory.get_entry(self.client, writer))
+            .and_then(|entry| entry.mirror_search.as_ref())
+            .filter(|search| {
+                context.now < search.expiry_time && search.is_writer_down == is_writer_down
+            });
+        match search.filter(|_| has_silent_mirror) {
+            Some(_) if self.request == INTERNAL_REQUEST => Vec::new(),
+            Some(search) => {
+                let mut nodes = directory.outages.list_likely_mirrors(context, writer);
+                nodes.extend(search.holders.iter().chain([&context.node]));
+                Vec::from_iter(nodes)
+            }
+            None => {
+                let nodes = context.topology.list_neighbors(writer);
+                let expiry_time = context.now + SEARCH_LIFETIME_PER_NODE * nodes.len() as u32;
+                requests.search =
+                    Some(MirrorSearch { holders: BTreeSet::new(), is_writer_down, expiry_time });
+                nodes
+            }
+        }
+    }
+
     pub fn handle_reply(
         &mut self,
         context: &Context,
@@ -163,6 +274,12 @@ impl Lookup {
         writer: NodeId,
         writes: &LastWrites,
     ) {
+        if self.request == INTERNAL_REQUEST && sender == writer && !writes.is_partial {
+            let (send_time, awaited_nodes) = (self.start_time, BTreeSet::from([writer]));
+            let requests =
+                WriterRequests { send_time, awaited_nodes, is_final: true, ..Default::default() };
+            self.writers.insert(writer, requests);
+        }
         let Some(requests) = self.writers.get_mut(&writer) else { return };
         if !requests.awaited_nodes.remove(&sender) {
             return;
@@ -189,6 +306,11 @@ impl Lookup {
         requests.unattributed.join(&writes.unattributed);
         requests.stable_commits.join(&writes.stable_commits);
         requests.has_writes |= !token.vector.is_empty();
+        if let Some(search) = &mut requests.search
+            && !(token.vector.is_empty() && writes.unattributed.is_empty())
+        {
+            search.holders.insert(sender);
+        }
         requests.has_recent_writes |= writes.is_active || !is_stable(view, &token.vector);
         requests.token.join(&token);
     }
@@ -210,6 +332,11 @@ impl Lookup {
         for (writer, mut requests) in writers {
             requests.include_omitted_commits(context, view, writer);
             token.join(&requests.token);
+            if requests.unanswered_mirrors.as_ref().is_some_and(|mirrors| !mirrors.is_empty())
+                && let Some(search) = requests.search.take()
+            {
+                directory.record_mirror_search(client, writer, search);
+            }
             let is_complete = !requests.is_incomplete
                 && requests.unanswered_mirrors.as_ref().is_none_or(BTreeSet::is_empty);
             if !is_complete || requests.unanswered_mirrors.is_some() {

@@ -48,7 +48,7 @@ use self::routes::send_through_router;
 pub(super) use self::routes::{ClientRoutes, RoutedMessage};
 pub use self::table::ClientTable;
 pub(super) use self::table::EVERY_CLIENT;
-use super::context::{Context, INTERNAL_REQUEST};
+use super::context::Context;
 use super::{Bases, ClockReading, CompactCut, Message, RequestId, Response, View};
 use crate::ClientToken;
 
@@ -191,8 +191,13 @@ impl Clients {
         access: Access,
     ) -> u64 {
         let id = context.generate_id();
-        self.lookups.insert(id, Lookup::new(request, client, access, view));
+        self.lookups.insert(id, Lookup::new(request, client, access, view, context.now));
         id
+    }
+
+    /// Ends the lookup `id` without an answer.
+    pub fn cancel_lookup(&mut self, id: u64) {
+        self.lookups.remove(&id);
     }
 
     /// Makes `client` active, and answers `request` once the other nodes know that.
@@ -219,6 +224,7 @@ impl Clients {
         if !returned_nodes.is_empty() {
             self.directory.expedite_requests(returned_nodes);
             self.announcer.expedite_retry();
+            self.lookups.values_mut().for_each(Lookup::expedite_retry);
         }
     }
 
@@ -412,7 +418,7 @@ impl Clients {
 
     /// Sends the announcements and requests that are due, and the responses that are complete.
     /// With `may_have_lost_writes` the disk of this node is old or empty. Returns the answers to the
-    /// lookups of the state machine itself, by id.
+    /// lookups of the state machine itself, by id. Those have no silent writer.
     pub fn advance_requests(
         &mut self,
         context: &mut Context,
@@ -438,12 +444,16 @@ impl Clients {
         for (id, lookup) in self.lookups.extract_if(.., is_finished).collect::<Vec<_>>() {
             // A node that has not answered this boot may mirror the only copy of a lost write.
             let is_table_partial = may_have_lost_writes && !directory.has_all_mirrored_tokens();
-            let request = lookup.request;
+            let (request, retry) = (lookup.request, lookup.prepare_retry(context.now));
             let answer =
                 lookup.build_answer(context, view, directory, (&self.table, is_table_partial));
-            match request {
-                INTERNAL_REQUEST => answers.push((id, answer)),
-                _ => context.send_response(request, Ok(Response::ClientToken(answer))),
+            match retry {
+                Some(retry) if !answer.silent_writers.is_empty() => {
+                    context.is_due(retry.retry_time);
+                    self.lookups.insert(id, retry);
+                }
+                Some(_) => answers.push((id, answer)),
+                None => context.send_response(request, Ok(Response::ClientToken(answer))),
             }
         }
         routes::send_batches(context);

@@ -11,6 +11,9 @@ use crate::protocol::context::Context;
 /// A node that was down this long before another fell silent holds none of its unpublished commits.
 const EARLIER_OUTAGE_MARGIN: Duration = Duration::from_secs(10);
 
+/// The number of a node's nearest neighbors that count as its likely mirrors. Its search for a mirror tries them first.
+const LIKELY_MIRROR_COUNT: usize = 8;
+
 /// The age of an outage at one time. Its start may precede the zero of this node's clock.
 #[derive(Clone, Copy)]
 struct Outage {
@@ -77,6 +80,14 @@ impl Outages {
     /// Returns the last report of `node`, if that has exited and the report has all its mirrors.
     pub fn find_exit_report(&self, node: NodeId) -> Option<&MirrorReport> {
         self.mirror_reports.get(&node).filter(|report| report.is_complete && self.has_exited(node))
+    }
+
+    /// Returns the nearest neighbors of `writer`, and the mirrors in its last report.
+    pub fn list_likely_mirrors(&self, context: &Context, writer: NodeId) -> BTreeSet<NodeId> {
+        let nearest = context.topology.list_neighbors(writer).into_iter().take(LIKELY_MIRROR_COUNT);
+        let reported =
+            self.mirror_reports.get(&writer).into_iter().flat_map(|report| &report.mirrors);
+        nearest.chain(reported.copied()).collect()
     }
 
     /// Returns the nodes that may have the second copy of a write at `writer`, which is silent.
