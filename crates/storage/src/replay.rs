@@ -337,7 +337,8 @@ impl KeyState {
     /// Returns whether the next operation, of `commit`, may have found no row although it has seen the row's insert.
     pub fn is_row_hidden(&self, schema: &TableSchema, commit: &CommitHeader) -> bool {
         let is_unread = |(inserter, row)| {
-            commit.has_seen(inserter) && follows_earlier_read(inserter, commit, (schema, row), None)
+            commit.has_seen(inserter)
+                && follows_earlier_read((inserter, true), commit, (schema, row), None)
         };
         !self.hidden_writers.is_empty()
             || self.inserter.zip(self.row.as_ref()).is_some_and(is_unread)
@@ -458,7 +459,7 @@ impl KeyState {
             {
                 false
             }
-            _ if follows_earlier_read(id, commit, (schema, row), None) => {
+            _ if follows_earlier_read((id, false), commit, (schema, row), None) => {
                 let deletion = (id.origin.get_node(), timestamp);
                 !commit.dependencies.rule.was_visible(commit.timestamp, deletion)
             }
@@ -504,12 +505,17 @@ impl KeyState {
                 for column in schema.columns.iter().map(|column| column.id) {
                     losers.extend(self.get_writers(column).iter().filter(|&&writer| {
                         is_hidden_at_store(commit, &self.stamps, column, writer)
-                            || follows_earlier_read(writer, commit, (schema, &row), Some(column))
+                            || follows_earlier_read(
+                                (writer, self.inserter == Some(writer)),
+                                commit,
+                                (schema, &row),
+                                Some(column),
+                            )
                     }));
                 }
                 let is_seen = |&resend: &CommitId| {
                     commit.has_seen(resend)
-                        && !follows_earlier_read(resend, commit, (schema, &row), None)
+                        && !follows_earlier_read((resend, true), commit, (schema, &row), None)
                 };
                 if self.resends.iter().any(is_seen)
                     && commit.dependencies.rule.has_field::<ResendRule>()
@@ -585,7 +591,7 @@ impl KeyState {
                         || self.hidden_writers.contains(&writer)
                         || is_hidden_at_store(commit, &self.stamps, assignment.column, writer)
                         || follows_earlier_read(
-                            writer,
+                            (writer, self.inserter == Some(writer)),
                             commit,
                             (schema, row),
                             Some(assignment.column),
@@ -693,14 +699,19 @@ pub(crate) fn list_key_values(schema: &TableSchema, key: &Key) -> ColumnValues {
 
 /// Returns whether `commit` has read `column` of `row`, or with `None` any column, at a cut without `writer`.
 fn follows_earlier_read(
-    writer: CommitId,
+    (writer, is_inserter): (CommitId, bool),
     commit: &CommitHeader,
     (schema, row): (&TableSchema, &Row),
     column: Option<ColumnId>,
 ) -> bool {
     let key = schema.primary_key.iter().map(|&index| &row[index]);
     writer != commit.id
-        && commit.dependencies.rule.has_read_before((schema.id, key), column, writer)
+        && commit.dependencies.rule.has_read_before_writer(
+            (schema.id, key),
+            column,
+            writer,
+            is_inserter,
+        )
 }
 
 /// Returns whether the next operation of `commit`, on a key with `stamps`, has seen `other`.

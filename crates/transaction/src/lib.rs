@@ -20,8 +20,8 @@ mod write_set;
 pub use ddl_history::DdlHistory;
 pub use memory::{EXEMPT_BYTES, MemoryPool, PoolShare, Reservation, RowReservation};
 pub use read_set::{
-    Access, KEYS_PER_READ, MonotonicClock, ReadSet, RowCondition, RowReader, ScannedKeys,
-    StatementWrite, WriteTarget,
+    Access, Exposure, KEYS_PER_READ, MonotonicClock, ReadSet, RowCondition, RowReader, ScannedKeys,
+    SelectedValues, StatementWrite, WriteTarget,
 };
 pub use row::{
     Row, ValueFormatter, apply_assignments, apply_operation, build_range_error, check_column_value,

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
 use crate::{
-    ColumnId, CommitId, HybridTimestamp, Metadata, MetadataField, MetadataTag, NodeId, TableId,
-    Value, VersionVector,
+    ColumnId, CommitId, HybridTimestamp, Metadata, MetadataField, MetadataTag, NodeId, OriginId,
+    TableId, Value, VersionVector,
 };
 
 /// The version of the conflict rule of one commit.
@@ -66,9 +66,15 @@ pub struct ReadValue {
     pub row: (TableId, u64),
     /// The column.
     pub column: ColumnId,
-    /// A later commit of the same session that has only incremented the value, or computed it from the value
-    /// that was read, and so counts as seen. A read has one entry for each such commit.
+    /// A later write of the same session that has hidden no unread value, and so counts as seen, or
+    /// [`Self::ROW_INSERTER`]. A read has one entry for each.
     pub own_increment: Option<CommitId>,
+}
+
+impl ReadValue {
+    /// Stands for the commit that has inserted the row, if the read may have preceded that. Nodes write it
+    /// from protocol version 9 on.
+    pub const ROW_INSERTER: CommitId = CommitId { origin: OriginId(0), sequence: 0 };
 }
 
 /// What the judgement of a commit needs to know besides its dependencies.
@@ -206,10 +212,22 @@ impl ConflictRule {
     /// with `key` at a cut that lacks the commit `other`.
     pub fn has_read_before<'a>(
         &self,
-        (table, key): (TableId, impl IntoIterator<Item = &'a Value>),
+        row: (TableId, impl IntoIterator<Item = &'a Value>),
         column: Option<ColumnId>,
         other: CommitId,
     ) -> bool {
+        self.has_read_before_writer(row, column, other, false)
+    }
+
+    /// Does the same. With `is_inserter`, `other` has inserted the row.
+    pub fn has_read_before_writer<'a>(
+        &self,
+        (table, key): (TableId, impl IntoIterator<Item = &'a Value>),
+        column: Option<ColumnId>,
+        other: CommitId,
+        is_inserter: bool,
+    ) -> bool {
+        let is_seen = |own| own == other || (is_inserter && own == ReadValue::ROW_INSERTER);
         let reads = self.get_earlier_reads();
         if reads.is_empty() {
             return false;
@@ -220,7 +238,7 @@ impl ConflictRule {
             let values = &values[..values.partition_point(|value| value.row == row)];
             values.chunk_by(|left, right| left.column == right.column).any(|entries| {
                 column.is_none_or(|column| column == entries[0].column)
-                    && entries.iter().all(|entry| entry.own_increment != Some(other))
+                    && !entries.iter().filter_map(|entry| entry.own_increment).any(is_seen)
             })
         })
     }
@@ -248,7 +266,6 @@ impl ConflictRule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::OriginId;
 
     const TABLE: TableId = TableId(5);
     const COLUMN: ColumnId = ColumnId(6);

@@ -6,8 +6,14 @@
 
 **Cause.** Queries no longer expire, and a comparison that cannot read the cut of its query names all values as earlier reads. A discarded cut never becomes readable.
 
-**Fix.** A query that is not recent does not count for a table whose replicas report its cut as discarded. Unreachable replicas still make it count.
+**First fix.** A query that was not recent did not count once its cut was discarded. A real lost update after such a query was then unlisted, as in 465115b8.
 
-**Cost.** A real lost update after such a query is unlisted, as in 465115b8. No exact rule was found: the selected values are gone, and the order of commits cannot tell a copy or a later insert from a change.
+**Fix.** A lookup keeps a hash of each value, so it needs no cut. For a scan, the commit names the value with `ReadValue::ROW_INSERTER`. The replay then lists each update that the cut lacks, and not the insert, which may be
+that of a new row or of a copy. Nodes write that entry only once all members have protocol version 9. The same entry serves a merged query whose cut precedes the row, which had hidden the update of an evicted lookup.
 
-**Tests.** `writes/test_outdated_reads.py`, with an expected failure for the cost.
+**Rejected.** Naming the value without that entry lists each row that is newer than an old scan, and its conflict prevents the erasure of a deletion.
+
+**Limit.** After a scan, a change is still unlisted if the row has since been replaced or copied, because the history that would tell is erased. So are the values beyond the 4,096 entries of a commit: its fallback cut cannot exempt
+inserts, and would list every row of a large cleanup.
+
+**Tests.** `writes/test_outdated_reads.py`, `writes/test_reads_across_copies.py`.

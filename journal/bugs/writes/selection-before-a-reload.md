@@ -8,6 +8,6 @@
 
 **Fix.** It also remembers which table each name stood for.
 
-**Limit.** A commit that first compares the selected values, such as a deletion, finds no earlier row in the new table, and so no conflict.
+A commit that first compares the selected values, such as a deletion, [reads them from the replaced table](grouped-and-uncertain-scans.md).
 
 **Test.** `test_write_of_a_row_that_was_selected_before_a_reload`.

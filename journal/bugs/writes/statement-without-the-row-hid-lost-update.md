@@ -10,6 +10,6 @@
 
 **Cost.** A scan that fails the test leaves the earlier query as the source, which can add a false conflict.
 
-**Limit.** Tracking is by row, so `SELECT id` replaces a query of the quantity. A portal with a row limit counts for the rows that the server has buffered for it.
+**Limit.** A portal with a row limit counts for the rows that the server has buffered for it.
 
 **Test.** `tests/system/writes/test_unshown_rows.py`.

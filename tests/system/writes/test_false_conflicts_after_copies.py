@@ -24,8 +24,6 @@ CASES = {
 
 @pytest.mark.xfail_cases(
     "two_keyless_copies",
-    "added_column",
-    "numeric_type",
     strict=True,
     raises=AssertionError,
     reason="the comparison with the source of the copy finds a difference that no write has made",

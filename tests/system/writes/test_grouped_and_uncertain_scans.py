@@ -1,4 +1,4 @@
-"""Lost updates after a scan that returns a stored value, but does not count as having selected its row."""
+"""Lost updates after a scan that may have returned a stored value."""
 
 import pytest
 from support.conflicts import fetch_lost_values
@@ -18,6 +18,10 @@ GROUPED = "SELECT id, quantity, count(*) FROM stock JOIN orders USING (id) GROUP
 AGGREGATING_QUERIES = {
     "group_key": GROUPED,
     "joined_group_key": f"SELECT * FROM suppliers JOIN ({GROUPED}) AS grouped USING (id)",
+    "sum_of_one_row": "SELECT sum(quantity) FROM stock WHERE id = 1",
+    "sums_by_key": "SELECT id, sum(quantity) FROM stock GROUP BY id",
+    "array": "SELECT array_agg(quantity ORDER BY id) FROM stock",
+    "rollup": "SELECT id, quantity, count(*) FROM stock GROUP BY ROLLUP (id, quantity)",
     "control": "SELECT id, quantity FROM stock JOIN orders USING (id)",
 }
 # Each query returns the stored quantity of row 1.
@@ -37,13 +41,6 @@ COMPLETE_QUERIES = {
 }
 
 
-@pytest.mark.xfail_cases(
-    "group_key",
-    "joined_group_key",
-    strict=True,
-    raises=AssertionError,
-    reason="a group key counts as an aggregate, which the next scan replaces",
-)
 @pytest.mark.parametrize("query", AGGREGATING_QUERIES.values(), ids=AGGREGATING_QUERIES)
 def test_lost_update_of_a_value_that_was_returned_as_a_group_key_is_listed(start_cluster, query):
     editor, other = connect_two_clients(start_cluster, SETUP)
@@ -54,14 +51,6 @@ def test_lost_update_of_a_value_that_was_returned_as_a_group_key_is_listed(start
     assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 50})]
 
 
-@pytest.mark.xfail_cases(
-    "subquery",
-    "union",
-    "left_join",
-    strict=True,
-    raises=AssertionError,
-    reason="the commit compares the current value only with that of the earlier lookup",
-)
 @pytest.mark.parametrize("query", UNCERTAIN_QUERIES.values(), ids=UNCERTAIN_QUERIES)
 def test_lost_update_that_restores_the_value_of_an_earlier_lookup_is_listed(start_cluster, query):
     """The editor reads 10 and then 11, and overwrites a later 10 that it has not read."""
@@ -77,9 +66,6 @@ def test_lost_update_that_restores_the_value_of_an_earlier_lookup_is_listed(star
 
 
 @pytest.mark.xfail_cases(
-    "group_by",
-    "distinct_on",
-    "materialized",
     "union",
     strict=True,
     raises=AssertionError,
@@ -95,3 +81,31 @@ def test_overwrite_of_a_value_that_a_repeated_query_has_returned_is_no_conflict(
     assert 50 in [row[-1] for row in editor.execute(query) if row[0] == 1]
     run_until_visible(editor, UPDATE.format(49))
     assert fetch_lost_values(editor) == []
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM stock",
+        "SELECT name, count(*) FROM stock GROUP BY name",
+        "SELECT sum(quantity) FROM stock WHERE id > 1",
+    ],
+    ids=["count", "other_column", "other_rows"],
+)
+def test_aggregate_without_a_value_is_no_lasting_source_of_it(start_cluster, query):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute(query)
+    editor.execute("INSERT INTO orders VALUES (3, 3)")
+    editor.execute("TABLE orders")
+    run_until_visible(other, UPDATE.format(50))
+    run_until_visible(editor, UPDATE.format(9))
+    assert fetch_lost_values(editor) == []
+
+
+def test_lost_update_is_listed_if_the_first_uncertain_scan_precedes_its_row(start_cluster):
+    editor, other = connect_two_clients(start_cluster, f"{SETUP}; DELETE FROM stock WHERE id = 1")
+    for statement in ["INSERT INTO stock VALUES (1, 'item1', 10)", UPDATE.format(50)]:
+        editor.execute(UNCERTAIN_QUERIES["left_join"])
+        run_until_visible(other, statement)
+    editor.execute("DELETE FROM stock WHERE id = 1")
+    assert [values["quantity"] for _, values in fetch_lost_values(editor)] == [50]

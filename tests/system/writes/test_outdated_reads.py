@@ -96,23 +96,50 @@ def test_client_that_passes_its_token_does_not_conflict_with_itself(start_cluste
     assert fetch_rows(first, "SELECT kind, lost_values FROM system.conflicts") == []
 
 
+@pytest.mark.parametrize("query", ["TABLE customers", "SELECT * FROM customers WHERE id = 2"])
 @pytest.mark.parametrize(
-    "statement",
+    ("write", "kind"),
     [
-        mark_failure(
-            "VACUUM",
-            name="vacuum",
-            reason="An earlier query stops counting once an erasure has discarded its cut.",
-        ),
-        pytest.param("SELECT 1", id="control"),
+        ("UPDATE customers SET address = 'Low Street' WHERE id IN (2, 3)", "concurrent_update"),
+        ("DELETE FROM customers WHERE id IN (2, 3)", "concurrent_delete"),
     ],
+    ids=["update", "delete"],
 )
-def test_lost_update_is_listed_after_an_erasure(start_cluster, statement):
+@pytest.mark.parametrize("statement", ["VACUUM", "SELECT 1"], ids=["vacuum", "control"])
+def test_lost_update_is_listed_after_an_erasure(start_cluster, statement, write, kind, query):
     _, application, operator = start_with_customers(start_cluster)
-    application.execute("SELECT * FROM customers WHERE id = 2")
+    application.execute(query)
     run_unrelated_requests(application)
     operator.execute("UPDATE customers SET address = 'High Street' WHERE id = 2")
     operator.execute("DELETE FROM customers WHERE id = 1")
     operator.execute(statement)
-    application.execute("UPDATE customers SET address = 'Low Street' WHERE id = 2")
-    assert fetch_lost_values(operator) == [("concurrent_update", {"address": "High Street"})]
+    application.execute(write)
+    conflicts = [(found, values["address"]) for found, values in fetch_lost_values(operator)]
+    assert conflicts == [(kind, "High Street")]
+
+
+@pytest.mark.parametrize("write", ["UPDATE customers SET address = ''", "DELETE FROM customers"])
+def test_rows_that_were_inserted_after_a_discarded_cut_are_no_conflicts(start_cluster, write):
+    _, application, operator = start_with_customers(start_cluster)
+    application.execute("TABLE customers")
+    run_unrelated_requests(application)
+    operator.execute("INSERT INTO customers SELECT generate_series(2001, 8000), 'High Street'")
+    operator.execute("DELETE FROM customers WHERE id = 1")
+    operator.execute("VACUUM")
+    application.execute(write)
+    assert fetch_lost_values(operator) == []
+
+
+@pytest.mark.parametrize("expected_addresses", [["High Street"], []], ids=["changed", "unchanged"])
+def test_evicted_lookup_counts_for_a_row_that_is_newer_than_other_evicted_ones(
+    start_cluster, expected_addresses
+):
+    _, application, operator = start_with_customers(start_cluster)
+    application.execute("SELECT * FROM customers WHERE id = 1")
+    operator.execute(INSERT_CUSTOMER)
+    for key in [5000, *range(2, 1300)]:
+        application.execute("SELECT * FROM customers WHERE id = %s", [key])
+    for address in expected_addresses:
+        operator.execute(f"UPDATE customers SET address = '{address}' WHERE id = 5000")
+    application.execute("DELETE FROM customers WHERE id = 5000")
+    assert [values["address"] for _, values in fetch_lost_values(operator)] == expected_addresses

@@ -17,14 +17,6 @@ OTHER_ROW_QUERIES = {
 }
 
 
-@pytest.mark.xfail_cases(
-    "condition",
-    "limit",
-    "exists",
-    strict=True,
-    raises=AssertionError,
-    reason="a scan without the key counts for all rows that its transaction has written before",
-)
 @pytest.mark.parametrize("query", OTHER_ROW_QUERIES.values(), ids=OTHER_ROW_QUERIES)
 def test_query_of_another_row_after_a_write_is_no_source_of_the_next_write(start_cluster, query):
     editor, other = connect_two_clients(start_cluster, SETUP)

@@ -69,9 +69,6 @@ def test_lost_update_is_listed_after_an_own_copy(start_cluster, statement):
         assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 777})]
 
 
-@pytest.mark.xfail_cases(
-    "vacuum", strict=True, raises=AssertionError, reason="the source of the copy is purged"
-)
 @pytest.mark.parametrize("statement", COPIES.values(), ids=COPIES)
 def test_overwriting_a_selected_value_is_no_conflict_after_a_copy(start_cluster, statement):
     editor, other = start_with_selected_row(start_cluster)

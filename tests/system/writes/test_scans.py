@@ -276,20 +276,19 @@ def test_scan_whose_condition_holds_after_an_own_increment_replaces_an_earlier_r
 
 
 @pytest.mark.parametrize(
-    ("columns", "first_statement", "is_listed"),
-    [("quantity", "", False), ("quantity", "BEGIN;", True), ("id, quantity", "", True)],
+    ("columns", "first_statement"),
+    [("quantity", ""), ("quantity", "BEGIN;"), ("id, quantity", "")],
     ids=["no_key", "one_transaction", "control"],
 )
-def test_scan_after_a_write_of_its_table_omits_an_earlier_read_only_by_its_key(
-    start_cluster, columns, first_statement, is_listed
+def test_scan_of_other_rows_after_a_write_of_its_table_hides_no_lost_update(
+    start_cluster, columns, first_statement
 ):
     statements = [
         "BEGIN; UPDATE stock SET reserved = reserved + 1 WHERE id = 3",
         f"SELECT {columns} FROM stock WHERE id > 1",
     ]
     query = f"{first_statement} SELECT * FROM stock WHERE name = 'item1'"
-    expected = [("concurrent_update", {"quantity": 50})] if is_listed else []
-    assert list_lost_values_after_query(start_cluster, statements, query) == expected
+    assert list_lost_values_after_query(start_cluster, statements, query) == LOST_UPDATE
 
 
 @pytest.mark.parametrize("scan_count", [40, 20], ids=["many_scans", "control"])

@@ -2,7 +2,7 @@
 
 import pytest
 from support.conflicts import fetch_lost_values
-from support.connections import connect_two_clients
+from support.connections import connect_two_clients, run_until_visible
 
 SETUP = """CREATE TABLE stock (id int PRIMARY KEY, quantity int, label text);
     INSERT INTO stock SELECT generate_series(1, 10), 10, 'tea'"""
@@ -53,3 +53,19 @@ def test_scan_after_an_own_write_is_the_source_of_that_value(
     other.execute("CALL rumordb.wait_until_visible()")
     editor.execute(f"UPDATE stock SET {assignments} WHERE id = 1")
     assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 7})]
+
+
+@pytest.mark.parametrize("label", ["'s'", "repeat('s', 300)"], ids=["small", "large"])
+@pytest.mark.parametrize("expected_labels", [["mate"], []], ids=["two_writers", "one_writer"])
+def test_scan_between_a_constant_and_a_computed_value_remains_its_source(
+    start_cluster, label, expected_labels
+):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute("TABLE stock")
+    editor.execute(UPDATE_LABEL)
+    editor.execute("SELECT label || '' FROM stock ORDER BY id LIMIT 1")
+    run_until_visible(editor, f"UPDATE stock SET label = label || {label} WHERE id = 1")
+    for value in expected_labels:
+        run_until_visible(other, f"UPDATE stock SET label = '{value}' WHERE id = 1")
+    editor.execute(UPDATE_LABEL)
+    assert [values["label"] for _, values in fetch_lost_values(editor)] == expected_labels

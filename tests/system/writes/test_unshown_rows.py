@@ -48,6 +48,15 @@ STATEMENTS_WITHOUT_THE_ROW = {
         "SELECT DISTINCT ON (shelf > 0) quantity FROM stock ORDER BY shelf > 0, id DESC",
         "SELECT id FROM orders EXCEPT SELECT quantity FROM stock",
     ],
+    "other_columns": [
+        "SELECT id FROM stock WHERE id = 1",
+        "SELECT shelf FROM stock WHERE id = 1",
+        "SELECT id, shelf FROM stock",
+        "SELECT shelf FROM stock",
+        "SELECT shelf, (SELECT max(quantity) FROM stock) FROM stock",
+        "SELECT shelf > 0, quantity + 1 FROM stock ORDER BY id DESC LIMIT 1",
+        "BEGIN; UPDATE stock SET shelf = 9 WHERE id = 2; SELECT quantity FROM stock WHERE id > 1; COMMIT",
+    ],
     "no_result": [
         "EXPLAIN SELECT * FROM stock",
         "EXPLAIN ANALYZE SELECT * FROM stock",
@@ -149,12 +158,6 @@ def test_scan_whose_condition_excludes_a_deleted_row_hides_no_lost_update(
     assert list_lost_values(editor, "quantity") == [7]
 
 
-@pytest.mark.xfail_cases(
-    "count",
-    strict=True,
-    raises=AssertionError,
-    reason="any query of a reloaded table replaces those before the reload",
-)
 @pytest.mark.parametrize(
     "query", ["SELECT count(*) FROM stock", "SELECT 1"], ids=["count", "control"]
 )
@@ -167,12 +170,6 @@ def test_aggregate_after_a_reload_hides_no_lost_update(start_cluster, query):
     assert list_lost_values(editor, "quantity") == [7]
 
 
-@pytest.mark.xfail_cases(
-    "constant",
-    strict=True,
-    raises=AssertionError,
-    reason="a computed value counts as set if its transaction also sets a constant in the table",
-)
 @pytest.mark.parametrize("shelf", ["5", "shelf * 2"], ids=["constant", "control"])
 def test_own_computed_value_beside_another_write_hides_no_lost_update(start_cluster, shelf):
     editor, other = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
@@ -185,3 +182,63 @@ def test_own_computed_value_beside_another_write_hides_no_lost_update(start_clus
     run_until_visible(other, "UPDATE stock SET quantity = 7 WHERE id = 1")
     editor.execute(UPDATE)
     assert list_lost_values(editor, "quantity") == [7]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE stock SET quantity = quantity * 2, shelf = 5 WHERE id = 1",
+        "UPDATE stock SET quantity = quantity * 2 WHERE id = 1; UPDATE stock SET quantity = 5 WHERE id = 2",
+        "INSERT INTO stock VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET quantity = stock.quantity * 2",
+        "MERGE INTO stock USING orders ON stock.id = orders.id WHEN MATCHED THEN UPDATE SET quantity = quantity * 2",
+    ],
+    ids=["other_column", "other_row", "upsert", "merge"],
+)
+@pytest.mark.parametrize("expected_values", [[7], []], ids=["two_writers", "one_writer"])
+def test_own_computed_value_keeps_its_query(start_cluster, statement, expected_values):
+    editor, other = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
+    editor.execute(LOOKUP)
+    run_until_visible(editor, statement)
+    for value in expected_values:
+        run_until_visible(other, f"UPDATE stock SET quantity = {value} WHERE id = 1")
+    editor.execute(UPDATE)
+    assert list_lost_values(editor, "quantity") == expected_values
+
+
+@pytest.mark.parametrize("query", [LOOKUP, "TABLE stock"], ids=["lookup", "scan"])
+@pytest.mark.parametrize(
+    "write", [UPDATE, "DELETE FROM stock WHERE id = 1"], ids=["update", "delete"]
+)
+@pytest.mark.parametrize(
+    ("quantity", "expected_values"), [(7, [7]), (10, [])], ids=["changed", "equal"]
+)
+def test_write_after_two_reloads_is_compared_with_the_selected_row(
+    start_cluster, query, write, quantity, expected_values
+):
+    editor, other = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
+    editor.execute(query)
+    for _ in range(2):
+        run_until_visible(other, f"TRUNCATE stock; INSERT INTO stock VALUES (1, {quantity}, 1)")
+        run_until_visible(editor, "INSERT INTO orders SELECT max(id) + 1, 1 FROM orders")
+        editor.execute("SELECT count(*) FROM stock")
+    editor.execute(write)
+    assert list_lost_values(editor, "quantity") == expected_values
+
+
+@pytest.mark.parametrize(
+    "reload",
+    [
+        ["TRUNCATE stock", "INSERT INTO stock SELECT generate_series(1, 20000), 7, 1"],
+        [
+            "CREATE TABLE staged (id int PRIMARY KEY, quantity int, shelf int)",
+            "INSERT INTO staged VALUES (1, 7, 1)",
+            "ALTER TABLE stock RENAME TO stock_backup; ALTER TABLE staged RENAME TO stock",
+        ],
+    ],
+    ids=["truncate", "swap"],
+)
+def test_write_after_an_own_reload_is_no_conflict(start_cluster, reload):
+    editor, _ = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
+    for statement in [LOOKUP, *reload, "TABLE orders", UPDATE, "DELETE FROM stock WHERE id = 1"]:
+        editor.execute(statement)
+    assert fetch_conflicts(editor) == []

@@ -14,8 +14,9 @@ use rumordb_replication::protocol::{Request, Response, View};
 use rumordb_replication::{CommitReceipt, NodeState, PreparedCommit};
 use rumordb_storage::Storage;
 use rumordb_transaction::{
-    Access, MemoryPool, MonotonicClock, PoolShare, ReadSet, Row, RowReader, RowReservation,
-    Savepoint, ScannedKeys, StatementWrite, Transaction, WriteTarget,
+    Access, Exposure, MemoryPool, MonotonicClock, PoolShare, ReadSet, Row, RowReader,
+    RowReservation, Savepoint, ScannedKeys, SelectedValues, StatementWrite, Transaction,
+    WriteTarget,
 };
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
@@ -111,6 +112,10 @@ impl RowReader for ReachableReplicas {
     fn get_node_id(&self) -> NodeId {
         self.node
     }
+
+    fn is_version_common(&self, _: u8) -> bool {
+        true
+    }
 }
 
 impl Session {
@@ -123,14 +128,20 @@ impl Session {
 
     /// Runs `SELECT value FROM table WHERE id = key`.
     pub fn select_value(&mut self, cluster: &Cluster, key: i64) -> SqlResult<Option<i64>> {
-        self.run_query(cluster, key, Access::Lookup(hash_key(&[Value::Integer(key)])))
+        self.run_query(cluster, key, |schema, row| {
+            let values = SelectedValues::from_lookup(schema, &[VALUE_COLUMN], row);
+            Access::Lookup(hash_key(&[Value::Integer(key)]), values.into())
+        })
     }
 
     /// Runs a query that may return any row, and returns the value of `key` in its result.
     pub fn scan_table(&mut self, cluster: &Cluster, key: i64) -> SqlResult<Option<i64>> {
-        let keys = ScannedKeys::new(self.table.schema.clone(), Vec::new(), None, false);
-        keys.record_end(true);
-        self.run_query(cluster, key, Access::KeyedScan(keys))
+        self.run_query(cluster, key, |schema, _| {
+            let values = SelectedValues::new(schema, Exposure::Certain, []);
+            let keys = ScannedKeys::new(values, Vec::new(), None, false);
+            keys.record_end(true);
+            Access::KeyedScan(keys)
+        })
     }
 
     /// Runs `UPDATE table SET value = value WHERE id = key`. As on a node, the write is accepted even
@@ -139,7 +150,7 @@ impl Session {
         *self.clock.0.lock() = cluster.now;
         let target = WriteTarget { table: &self.table, recomputes_values: false };
         self.read_set.start_statement(&self.transaction, Some(target));
-        if self.read_value(cluster, key).is_err() {
+        if self.read_row(cluster, key).is_err() {
             self.transaction.record_unread_write(self.table.schema.id);
         }
         let assignment = Assignment {
@@ -190,16 +201,25 @@ impl Session {
         receipt.inspect(|receipt| self.token = receipt.token.clone()).map(Some)
     }
 
-    fn run_query(&mut self, cluster: &Cluster, key: i64, access: Access) -> SqlResult<Option<i64>> {
+    fn run_query(
+        &mut self,
+        cluster: &Cluster,
+        key: i64,
+        build_access: impl FnOnce(Arc<TableSchema>, Option<&Row>) -> Access,
+    ) -> SqlResult<Option<i64>> {
         *self.clock.0.lock() = cluster.now;
         self.read_set.start_statement(&self.transaction, None);
-        let value = self.read_value(cluster, key)?;
+        let row = self.read_row(cluster, key)?;
+        let access = build_access(self.table.schema.clone(), row.as_ref());
         self.read_set.record_query(&mut self.transaction, &self.table, access);
-        Ok(value)
+        Ok(row.and_then(|row| match row[VALUE_COLUMN] {
+            Value::Integer(value) => Some(value),
+            _ => None,
+        }))
     }
 
-    /// Returns the value of `key` with the transaction's own writes. Its first read fixes its cut.
-    fn read_value(&mut self, cluster: &Cluster, key: i64) -> SqlResult<Option<i64>> {
+    /// Returns the row of `key` with the transaction's own writes. Its first read fixes its cut.
+    fn read_row(&mut self, cluster: &Cluster, key: i64) -> SqlResult<Option<Row>> {
         let (replicas, key) = (self.find_replicas(cluster)?, vec![Value::Integer(key)]);
         let choose_cut = || replicas.view.choose_cut(&self.token, 0).cut;
         let (schema, cut) =
@@ -214,10 +234,7 @@ impl Session {
         }
         let row = index.resolve_row(schema, &key, stored_row)?;
         self.transaction.writes.store_index(schema.id, index);
-        Ok(row.and_then(|row| match row[VALUE_COLUMN] {
-            Value::Integer(value) => Some(value),
-            _ => None,
-        }))
+        Ok(row)
     }
 
     fn find_replicas(&self, cluster: &Cluster) -> SqlResult<ReachableReplicas> {

@@ -53,6 +53,7 @@ mod role_settings;
 mod roles;
 mod row_size;
 mod row_writer;
+mod scan_columns;
 mod scan_conditions;
 mod scan_results;
 mod schemas;

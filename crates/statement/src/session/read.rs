@@ -12,7 +12,7 @@ use rumordb_catalog::{CatalogTable, Privilege};
 use rumordb_query::QueryRequest;
 use rumordb_replication::ReadPlan;
 use rumordb_sql::convert_error;
-use rumordb_transaction::{Access, RowReservation};
+use rumordb_transaction::{Access, RowReservation, SelectedValues};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
     Cut, Distribution, PartitionId, SqlError, SqlResult, SqlState, TableSchema, Value,
@@ -61,8 +61,14 @@ impl Session {
             if rows.iter().any(Option::is_none) {
                 self.transaction.record_missing_row(table.schema.id);
             }
-            let batch = projection.project_rows(&Vec::from_iter(rows.into_iter().flatten()))?;
-            let access = Access::Lookup(hash_key(&key));
+            let rows = Vec::from_iter(rows.into_iter().flatten());
+            let batch = projection.project_rows(&rows)?;
+            let values = SelectedValues::from_lookup(
+                table.schema.clone(),
+                &projection.indices,
+                rows.first(),
+            );
+            let access = Access::Lookup(hash_key(&key), values.into());
             self.read_set.record_query(&mut self.transaction, table, access);
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;

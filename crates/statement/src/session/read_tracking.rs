@@ -11,7 +11,7 @@ use rumordb_types::{Cut, NodeId, Operation, SqlResult, TableId, TableSchema, Ver
 use super::Session;
 use super::scan_results::ResultRecipient;
 use crate::node::Node;
-use crate::plan::{ConflictAction, PlanKind};
+use crate::plan::{ConflictAction, MergePlan, PlanKind};
 use crate::values::Row;
 
 /// The operating system's monotonic clock, with the time of its start.
@@ -56,6 +56,10 @@ impl RowReader for ReplicaReader<'_> {
     fn get_node_id(&self) -> NodeId {
         self.node.replication.get_network().get_node_id()
     }
+
+    fn is_version_common(&self, version: u8) -> bool {
+        self.node.replication.get_network().is_version_common(version)
+    }
 }
 
 impl Session {
@@ -85,7 +89,12 @@ impl Session {
             return;
         }
         self.record_missing_rows(plan);
+        let merged_columns;
         let (assignments, recomputed_columns) = match plan {
+            PlanKind::Merge(plan) => {
+                merged_columns = list_recomputed_columns(plan);
+                (&[][..], &merged_columns[..])
+            }
             PlanKind::Modify(plan) => (plan.get_assignments(), &plan.recomputed_columns[..]),
             PlanKind::Insert(plan)
                 if let Some(ConflictAction::DoUpdate(update)) = &plan.on_conflict =>
@@ -131,9 +140,24 @@ impl Session {
         operations: &[Operation],
     ) {
         // After a read timeout, a read of the same rows would delay each further statement.
-        if self.scope.read_failure.is_none() {
-            let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };
-            self.read_set.record_omitted_rows(&reader, schema, operations).await;
-        }
+        let reader = ReplicaReader { node: &self.node, deadline: self.snapshot.deadline };
+        let reader = self.scope.read_failure.is_none().then_some(&reader);
+        self.read_set.record_omitted_rows(reader, schema, operations).await;
     }
+}
+
+/// Returns the columns that actions of `merge` compute from the row, and to which none assigns another value.
+fn list_recomputed_columns(merge: &MergePlan) -> Vec<usize> {
+    let updates = merge.actions.iter().filter_map(|action| match action {
+        PlanKind::Modify(update) => Some(update),
+        _ => None,
+    });
+    let is_always_recomputed = |column: &usize| {
+        updates.clone().all(|update| {
+            update.recomputed_columns.contains(column)
+                || update.get_assignments().iter().all(|plan| plan.column != *column)
+        })
+    };
+    let columns = updates.clone().flat_map(|update| &update.recomputed_columns).copied();
+    columns.filter(is_always_recomputed).collect()
 }

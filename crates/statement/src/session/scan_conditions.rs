@@ -16,7 +16,7 @@ use rumordb_sql::ResultColumn;
 use rumordb_transaction::RowCondition;
 use rumordb_types::{TableId, TableSchema};
 
-use super::scan_results::find_source_column;
+use super::scan_columns::find_source_column;
 use crate::values::{Row, build_projected_batch};
 
 /// The size of the conjuncts that a session keeps of one scan. Further ones exclude no row.

@@ -1,20 +1,20 @@
 //! Derives from the plan of a query which rows of its tables it returns.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, stream};
 use rumordb_catalog::CatalogTable;
 use rumordb_query::find_table_schema;
-use rumordb_transaction::{Access, ScannedKeys};
+use rumordb_transaction::{Access, Exposure, ScannedKeys, SelectedValues};
 use rumordb_types::{TableId, TableSchema};
 
-use super::scan_conditions::{ScanCondition, has_only_row_conditions};
+use super::scan_columns::{ValuePath, find_source_column, list_result_sources};
+use super::scan_conditions::ScanCondition;
 use super::{BatchStream, Session};
 use crate::plan::PlanKind;
 use crate::plan::query::BoundQuery;
@@ -63,17 +63,12 @@ impl Session {
     /// Returns what `query` shows the client of each of its stored tables.
     pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<Access> {
         let classify_table = |table: &Arc<CatalogTable>| {
-            if matches!(self.snapshot.result_recipient, ResultRecipient::Server) {
-                return Access::Aggregation;
-            }
             let (plan, schema) = (&query.plan, &table.schema);
-            match count_scans(plan, schema.id, |_| false) {
-                1.. if count_scans(plan, schema.id, is_aggregation) == 0 => Access::Aggregation,
-                scan_count => {
-                    let state = &self.node.session_state;
-                    Access::KeyedScan(match_scanned_keys(state, plan, schema, scan_count == 1))
-                }
-            }
+            let keys = match self.snapshot.result_recipient {
+                ResultRecipient::Server => None,
+                _ => match_scanned_keys(&self.node.session_state, plan, schema),
+            };
+            keys.map_or_else(|| Access::Aggregation(schema.clone()), Access::KeyedScan)
         };
         query.stored_tables.iter().map(classify_table).collect()
     }
@@ -99,88 +94,48 @@ fn is_aggregation(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Aggregate(aggregate) if !aggregate.aggr_expr.is_empty())
 }
 
-/// Returns an empty set for the rows that `plan` returns of the table of `schema`.
+/// Returns an empty set for the rows that `plan` returns of the table of `schema`, unless it only counts them.
 fn match_scanned_keys(
     state: &Arc<SessionState>,
     plan: &LogicalPlan,
     schema: &Arc<TableSchema>,
-    is_scanned_once: bool,
-) -> Arc<ScannedKeys> {
-    let may_omit_others = !returns_each_row(plan, schema.id, is_scanned_once);
-    if !is_scanned_once {
-        return ScannedKeys::new(schema.clone(), Vec::new(), None, may_omit_others);
+) -> Option<Arc<ScannedKeys>> {
+    let scan_count = count_scans(plan, schema.id, |_| false);
+    let has_rows = scan_count == 0 || count_scans(plan, schema.id, is_aggregation) > 0;
+    let sources = list_result_sources(plan, schema, scan_count == 1);
+    if !has_rows && sources.is_empty() {
+        return None;
     }
     let find_column = |index| {
-        let (table, column) = find_source_column(plan, index)?;
+        let (table, column) = find_source_column(plan, index).filter(|_| scan_count == 1)?;
         (table == schema.id).then_some((column, index))
     };
-    let sources: BTreeMap<_, _> =
+    let copies: BTreeMap<_, _> =
         (0..plan.schema().fields().len()).filter_map(find_column).collect();
-    let columns = match schema.primary_key.iter().all(|key| sources.contains_key(key)) {
-        true => schema.primary_key.iter().map(|key| (*key, sources[key])).collect(),
-        false if may_omit_rows(plan) => sources.into_iter().collect(),
+    let has_key = schema.primary_key.iter().all(|key| copies.contains_key(key));
+    let may_omit_others = !sources.iter().any(|(_, path)| path.has_each_row);
+    // Without its key, a row counts as returned if a row of the result has equal copies of its values.
+    let classify_column = |&(column, path): &(usize, ValuePath)| {
+        let is_certain = path.has_each_row
+            || (has_key && path.is_direct)
+            || (may_omit_others && copies.contains_key(&column));
+        (column, if is_certain { Exposure::Certain } else { Exposure::Possible })
+    };
+    let default_exposure = match (scan_count, has_rows || has_key) {
+        (0, _) => Exposure::Possible,
+        (_, true) => Exposure::Row,
+        (_, false) => Exposure::None,
+    };
+    let values =
+        SelectedValues::new(schema.clone(), default_exposure, sources.iter().map(classify_column));
+    let columns = match has_key {
+        true => schema.primary_key.iter().map(|key| (*key, copies[key])).collect(),
+        false if may_omit_rows(plan) => copies.into_iter().collect(),
         false => Vec::new(),
     };
-    let condition = ScanCondition::match_plan(state, plan, schema.id);
-    ScannedKeys::new(
-        schema.clone(),
-        columns,
-        condition.map(|found| Box::new(found) as _),
-        may_omit_others,
-    )
-}
-
-/// Returns whether a column of `plan` certainly has a value of each row of `table`. With `is_scanned_once`, it
-/// may lack the rows that fail its [`ScanCondition`].
-fn returns_each_row(plan: &LogicalPlan, table: TableId, is_scanned_once: bool) -> bool {
-    // The flag tells whether the result has the values unchanged, so that it shows if a join has no rows.
-    let indices = 0..plan.schema().fields().len();
-    let mut columns = Vec::from_iter(indices.map(|index| ((plan, index), is_scanned_once)));
-    let mut visited = HashSet::new();
-    while let Some(((plan, index), is_unchanged)) = columns.pop() {
-        if !visited.insert((std::ptr::from_ref(plan), index, is_unchanged)) {
-            continue;
-        }
-        let keeps_rows = match plan {
-            LogicalPlan::TableScan(scan) => {
-                if find_table_schema(scan).is_some_and(|schema| schema.id == table) {
-                    return true;
-                }
-                continue;
-            }
-            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-                let is_unchanged = is_unchanged && plan.inputs().len() == 1;
-                columns
-                    .extend(plan.inputs().into_iter().map(|input| ((input, index), is_unchanged)));
-                continue;
-            }
-            LogicalPlan::Projection(projection) => {
-                let is_unchanged = is_unchanged && find_source_column(plan, index).is_some();
-                let has_one_row = matches!(&*projection.input, LogicalPlan::EmptyRelation(input) if input.produce_one_row);
-                let _ = projection.expr[index].apply(|part| {
-                    let source = match part {
-                        Expr::Column(column) => find_input_column(plan, column),
-                        Expr::ScalarSubquery(query) if has_one_row => Some((&*query.subquery, 0)),
-                        _ => None,
-                    };
-                    columns.extend(source.map(|source| (source, is_unchanged)));
-                    Ok(TreeNodeRecursion::Continue)
-                });
-                continue;
-            }
-            LogicalPlan::Filter(filter) => {
-                is_scanned_once && has_only_row_conditions(filter, table)
-            }
-            LogicalPlan::Join(join) => is_unchanged && join.on.is_empty() && join.filter.is_none(),
-            LogicalPlan::Sort(sort) => sort.fetch.is_none(),
-            _ => matches!(plan, LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Window(_)),
-        };
-        if keeps_rows {
-            let source = find_input_column(plan, &plan.schema().qualified_field(index).into());
-            columns.extend(source.map(|source| (source, is_unchanged)));
-        }
-    }
-    false
+    let condition = (scan_count == 1).then(|| ScanCondition::match_plan(state, plan, schema.id));
+    let condition = condition.flatten().map(|found| Box::new(found) as _);
+    Some(ScannedKeys::new(values, columns, condition, may_omit_others))
 }
 
 fn may_omit_rows(plan: &LogicalPlan) -> bool {
@@ -188,47 +143,6 @@ fn may_omit_rows(plan: &LogicalPlan) -> bool {
         Ok(matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Limit(_)))
     };
     plan.exists(is_selective).unwrap_or(false)
-}
-
-/// Returns the stored table and column whose values column `index` of `plan` has.
-pub(super) fn find_source_column(
-    mut plan: &LogicalPlan,
-    mut index: usize,
-) -> Option<(TableId, usize)> {
-    loop {
-        (plan, index) = match plan {
-            LogicalPlan::TableScan(scan) => {
-                let column = scan.projection.as_ref().map_or(index, |columns| columns[index]);
-                return Some((find_table_schema(scan)?.id, column));
-            }
-            LogicalPlan::SubqueryAlias(alias) => (&*alias.input, index),
-            LogicalPlan::Projection(projection) => {
-                let mut expression = &projection.expr[index];
-                while let Expr::Alias(alias) = expression {
-                    expression = &alias.expr;
-                }
-                find_input_column(plan, expression.try_as_col()?)?
-            }
-            LogicalPlan::Distinct(Distinct::All(_))
-            | LogicalPlan::Filter(_)
-            | LogicalPlan::Join(_)
-            | LogicalPlan::Limit(_)
-            | LogicalPlan::Sort(_)
-            | LogicalPlan::Window(_) => {
-                find_input_column(plan, &plan.schema().qualified_field(index).into())?
-            }
-            _ => return None,
-        };
-    }
-}
-
-/// Returns the input of `plan` that has `column`, and its index there.
-fn find_input_column<'a>(
-    plan: &'a LogicalPlan,
-    column: &Column,
-) -> Option<(&'a LogicalPlan, usize)> {
-    let mut inputs = plan.inputs().into_iter();
-    inputs.find_map(|input| Some((input, input.schema().maybe_index_of_column(column)?)))
 }
 
 /// Returns the number of the scans of `table` in `plan` that are not below a node that `is_skipped`.

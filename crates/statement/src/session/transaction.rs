@@ -308,6 +308,7 @@ impl Session {
             Box::pin(self.prepare_adoptions(&mut staged_generations, mutations)).await?;
             fence = Box::pin(self.fence_copies(&copies, &first_loads, mutations)).await?;
             Box::pin(self.add_retention_bounds([catalog, &committed], &copies, mutations)).await?;
+            self.read_set.record_own_ddl(&committed, catalog);
             self.record_copied_rows(&committed, &copies, mutations);
             catalog.retire_removed_generations(mutations, SystemClock.get_unix_microseconds())?;
             let entries =

@@ -1,24 +1,49 @@
 //! Finds the selected values that another session has changed before a commit overwrites them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use itertools::Itertools;
-use rumordb_types::conflict_rule::ReadValue;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    ColumnDefinition, ColumnId, CommitId, Cut, Mutation, MutationBody, Operation, RetryReason,
-    SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
+    ColumnDefinition, ColumnId, ColumnType, CommitId, Cut, Mutation, MutationBody, Operation,
+    RetryReason, SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
 use super::operations::{RowId, list_operations};
-use super::own_writes::{MAX_WRITTEN_KEY_COUNT, ValueSources};
+use super::own_writes::{MAX_WRITTEN_KEY_COUNT, Step, ValueSources};
 use super::selected_tables::CopySource;
 use super::selections::{Selection, Selections};
 use super::{KEYS_PER_READ, RowReader};
 use crate::RowReservation;
-use crate::row::{Row, apply_assignments};
+use crate::row::Row;
+
+/// The values of one row that a commit overwrites: the index of each column, and a source of it.
+struct ComparedRow<'a> {
+    key: Row,
+    columns: Vec<(usize, &'a Selection)>,
+    /// The indices of the columns that have left `columns`, because their selected values are unknown.
+    uncompared_columns: Vec<usize>,
+}
+
+/// The overwritten values that a comparison has not found to be unchanged.
+#[derive(Default)]
+struct Differences {
+    changed_values: Vec<(RowId, ColumnId)>,
+    /// The values of which it is unknown whether the query has preceded the insert of their row.
+    uncompared_values: Vec<(RowId, ColumnId)>,
+}
+
+/// The rows that a query has returned, as far as they can be read again.
+struct SelectedRows {
+    rows: Vec<Option<Row>>,
+    /// Whether `None` stands for a missing row, and not for an unknown one.
+    is_complete: bool,
+    _reservation: RowReservation,
+}
 
 impl Selections {
     /// Compares the values that `mutations` overwrite with those that queries have selected. Returns the
@@ -36,6 +61,7 @@ impl Selections {
         let current_cut = &transaction_cut.unwrap_or(token).vector;
         let cut = self.find_selection_cut(reader, current_cut, mutations, earlier_reads).await;
         self.absent_rows = Default::default();
+        self.recomputed_tables.clear();
         let sources = match transaction_cut {
             Some(cut) => self.find_value_sources(reader, cut, mutations).await,
             None => ValueSources::default(),
@@ -47,7 +73,7 @@ impl Selections {
     /// applies to the whole commit. Otherwise adds those that may have changed up to
     /// `current_cut` to `earlier_reads`.
     async fn find_selection_cut(
-        &mut self,
+        &self,
         reader: &impl RowReader,
         current_cut: &VersionVector,
         mutations: &[Mutation],
@@ -61,39 +87,49 @@ impl Selections {
         {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
         }
-        let mut is_readable = true;
-        for selection @ Selection { cut, .. } in &selections {
+        let (mut is_readable, max_count) = (true, MAX_ENTRY_COUNT + 1);
+        let can_exempt_inserts = reader.is_version_common(9);
+        let mut named_cuts = HashMap::<_, &VersionVector>::new();
+        let batch_size = (KEYS_PER_READ / list_operations(mutations).count().max(1)).max(1);
+        for batch in selections.chunks(batch_size) {
             if earlier_reads.is_full() {
                 break;
             }
-            // One of the session's own commits may be a copy, which has passed on the values of others.
-            let extended_cut = match self.precedes_copy(cut, mutations) {
-                false => self.writes.extend_cut(VersionVector::clone(cut)),
-                true => VersionVector::clone(cut),
-            };
-            let max_count = MAX_ENTRY_COUNT + 1;
-            if is_readable
-                && let Ok(columns) = self
-                    .list_changed_columns(reader, selection, current_cut, mutations, max_count)
-                    .await
-            {
-                // The comparison of a value that the session has set ignores its later increments.
-                let list_entries = |cell @ (row, column)| {
-                    let increment = self.writes.last_increments.get(&cell);
-                    let is_set = self.writes.find_write(row, column).is_some();
-                    let own_commits = increment
-                        .filter(|_| is_set)
-                        .into_iter()
-                        .chain(self.writes.unread_upserts.get(&row));
-                    let entries = own_commits.copied().map(Some).pad_using(1, |_| None);
-                    entries.map(move |own_increment| ReadValue { row, column, own_increment })
+            let mut comparisons = Vec::new();
+            for selection in batch.iter().filter(|_| is_readable) {
+                let cuts = (selection, current_cut);
+                comparisons.push(self.list_changed_values(reader, cuts, mutations, max_count));
+            }
+            let mut results = join_all(comparisons).await.into_iter();
+            for selection in batch {
+                // One of the session's own commits may be a copy, which has passed on the values of others.
+                let extended_cut = match self.precedes_copy(&selection.cut, mutations) {
+                    false => self.writes.extend_cut(VersionVector::clone(&selection.cut)),
+                    true => VersionVector::clone(&selection.cut),
                 };
-                let values = columns.into_iter().flat_map(list_entries).collect();
-                earlier_reads.add_values(cut, &extended_cut, values);
-            } else {
-                is_readable = false;
-                let values = self.list_selected_values(cut, mutations).take(max_count);
-                earlier_reads.add_values(&extended_cut, &extended_cut, values.collect());
+                let (cut, mut values) = match results.next() {
+                    Some(Ok(Differences { changed_values, uncompared_values })) => {
+                        for value in uncompared_values.into_iter().filter(|_| can_exempt_inserts) {
+                            let entries = self.list_read_entries(value, &selection.cut).collect();
+                            earlier_reads.add_uncompared_value(&selection.cut, entries);
+                        }
+                        (&*selection.cut, changed_values)
+                    }
+                    result => {
+                        is_readable &=
+                            matches!(result, Some(Err(error)) if is_cut_discarded(&error));
+                        let values = self.list_selected_values(selection, mutations);
+                        (&extended_cut, values.take(max_count).collect())
+                    }
+                };
+                // The entry of an earlier source already lists each write that this one has not read.
+                values.retain(|value| {
+                    named_cuts.get(value).is_none_or(|named| !selection.cut.covers(named))
+                });
+                named_cuts.extend(values.iter().map(|&value| (value, &*selection.cut)));
+                let entries =
+                    values.into_iter().flat_map(|value| self.list_read_entries(value, cut));
+                earlier_reads.add_values(cut, &extended_cut, entries.collect());
             }
         }
         None
@@ -115,45 +151,34 @@ impl Selections {
         if list_operations(mutations).nth(MAX_WRITTEN_KEY_COUNT).is_some() {
             return sources;
         }
-        let tables = std::mem::take(&mut self.recomputed_tables).into_iter();
-        sources
-            .recomputed_tables
-            .extend(tables.filter_map(|(table, is_recomputed)| is_recomputed.then_some(table)));
-        // A later query of the transaction replaces the earlier ones.
-        if !self.deferred_queries.is_empty() {
-            return sources;
-        }
-        let is_recomputed =
-            |mutation: &&Mutation| sources.recomputed_tables.contains(&mutation.schema.id);
-        for mutation in
-            mutations.iter().filter(is_recomputed).map(std::slice::from_ref).collect_vec()
-        {
+        sources.computed_values = std::mem::take(&mut self.computed_values);
+        let tables = sources.computed_values.iter().map(|(row, _)| row.0).unique().collect_vec();
+        let mutations = mutations.iter().filter(|mutation| tables.contains(&mutation.schema.id));
+        for mutation in mutations.map(std::slice::from_ref).collect_vec() {
             for selection in self.list_selections(mutation) {
-                match self
-                    .list_changed_columns(reader, &selection, &cut.vector, mutation, usize::MAX)
-                    .await
-                {
-                    Ok(columns) => sources.changed_values.extend(columns),
-                    Err(_) => return ValueSources::default(),
+                let cuts = (&selection, &cut.vector);
+                match self.list_changed_values(reader, cuts, mutation, usize::MAX).await {
+                    Ok(found) => sources.changed_values.extend(found.changed_values),
+                    Err(error) if is_cut_discarded(&error) => {}
+                    Err(_) => return sources,
                 }
             }
         }
         sources
     }
 
-    /// Returns the rows and columns in which another session has changed, up to `current_cut`, a value that was
-    /// selected by `selection` and that `mutations` overwrite. The search ends once it has `row_count` entries.
-    async fn list_changed_columns(
-        &mut self,
+    /// Returns the values that `mutations` overwrite, that `selection` is a source of, and that another session
+    /// may have changed up to `current_cut`. The search ends once it has `max_count` of them.
+    async fn list_changed_values(
+        &self,
         reader: &impl RowReader,
-        selection: &Selection,
-        current_cut: &VersionVector,
+        (selection, current_cut): (&Selection, &VersionVector),
         mutations: &[Mutation],
-        row_count: usize,
-    ) -> SqlResult<Vec<(RowId, ColumnId)>> {
-        let (mut rows, selection_cut) = (Vec::new(), &selection.cut);
-        if selection_cut.covers(current_cut) {
-            return Ok(rows);
+        max_count: usize,
+    ) -> SqlResult<Differences> {
+        let mut values = Differences::default();
+        if selection.cut.covers(current_cut) {
+            return Ok(values);
         }
         for Mutation { schema, body } in mutations {
             let MutationBody::Operations(operations) = body else { continue };
@@ -161,101 +186,198 @@ impl Selections {
             // The update and the upsert of a refreshed row can be in different chunks.
             let has_upsert = operations.iter().any(is_upsert);
             for chunk in operations.chunks(KEYS_PER_READ) {
-                let list_values = |operation: &Operation| {
-                    let columns = self.list_selected_columns(selection_cut, schema, operation);
-                    (!columns.is_empty())
-                        .then(|| (operation.iter_key(schema).cloned().collect(), columns))
-                };
-                let mut values = chunk.iter().filter_map(list_values).collect_vec();
-                let cuts = [VersionVector::clone(selection_cut), current_cut.clone()];
-                // The query has not selected a row that was inserted later, but an upsert can rely on its absence.
-                let comparison = self.retain_values(
-                    reader,
-                    schema,
-                    &mut values,
-                    cuts,
-                    true,
-                    |old, new, own_amount| match old.and_then(convert_to_exact) {
-                        Some(old) => old.checked_add(own_amount) != new.and_then(convert_to_exact),
-                        None => (old.is_some() || has_upsert) && old != new,
-                    },
-                );
-                match comparison.await {
-                    // That cut stays unreadable, so each later deletion would be a conflict that prevents an erasure.
-                    Err(error) if is_cut_discarded(&error) && !self.is_recent(selection) => {
-                        continue;
-                    }
-                    result => result?,
-                }
-                for CommitId { origin, sequence } in self.writes.unlisted_commits.clone() {
-                    let cuts = [sequence - 1, sequence].map(|end| {
-                        let mut cut = current_cut.clone();
-                        cut.remove_origin(origin);
-                        cut.advance_origin(origin, end);
-                        cut
-                    });
-                    self.retain_values(reader, schema, &mut values, cuts, false, |old, new, _| {
-                        old == new
+                let build_row = |operation: &Operation| {
+                    let columns = self.list_selected_columns(selection, schema, operation);
+                    let build_key = || operation.iter_key(schema).cloned().collect();
+                    (!columns.is_empty()).then(|| ComparedRow {
+                        key: build_key(),
+                        columns,
+                        uncompared_columns: Vec::new(),
                     })
-                    .await?;
-                }
-                for (key, columns) in values {
+                };
+                let mut rows = chunk.iter().filter_map(build_row).collect_vec();
+                let cuts = (selection, current_cut);
+                self.retain_changed_values(reader, schema, &mut rows, cuts, has_upsert).await?;
+                self.remove_unlisted_writes(reader, schema, &mut rows, current_cut).await?;
+                for ComparedRow { key, columns, uncompared_columns } in rows {
                     let row = (schema.id, hash_key(&key));
-                    rows.extend(columns.into_iter().map(|index| (row, schema.columns[index].id)));
+                    let identify_value = |index: usize| (row, schema.columns[index].id);
+                    values
+                        .changed_values
+                        .extend(columns.iter().map(|found| identify_value(found.0)));
+                    if values.uncompared_values.len() < MAX_ENTRY_COUNT {
+                        values
+                            .uncompared_values
+                            .extend(uncompared_columns.into_iter().map(identify_value));
+                    }
                 }
-                if rows.len() >= row_count {
-                    return Ok(rows);
+                if values.changed_values.len() >= max_count {
+                    return Ok(values);
                 }
             }
         }
-        Ok(rows)
+        Ok(values)
     }
 
-    /// Keeps those of `values`, which are keys with column indices, that satisfy `predicate` at the
-    /// two `cuts`. A key without a row has no value. The third argument is the session's own amount.
-    /// With `applies_own_writes`, the first value includes the session's computed assignments.
-    async fn retain_values(
-        &mut self,
+    /// Keeps the values of `rows` that another session may have changed between `selection` and `current_cut`.
+    /// A query has not selected a row that was inserted later, but an upsert can rely on its absence.
+    async fn retain_changed_values(
+        &self,
         reader: &impl RowReader,
         schema: &Arc<TableSchema>,
-        values: &mut Vec<(Row, Vec<usize>)>,
-        cuts: [VersionVector; 2],
-        applies_own_writes: bool,
-        predicate: impl Fn(Option<&Value>, Option<&Value>, i128) -> bool,
+        rows: &mut [ComparedRow<'_>],
+        (selection, current_cut): (&Selection, &VersionVector),
+        has_upsert: bool,
     ) -> SqlResult<()> {
-        let keys = values.iter().map(|(key, _)| key.clone()).collect_vec();
-        // The cut of a query can hold the staged rows of a copy, but it has shown those of the source.
-        let source = self.find_copy_source(schema.id, &cuts[0]).filter(|_| applies_own_writes);
-        let read_old_rows = async {
-            match source {
-                Some(source) => read_copied_rows(reader, source, schema, &keys, &cuts[0]).await,
-                None => reader.read_rows(schema, &keys, &cuts[0]).await,
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let keys = rows.iter().map(|row| row.key.clone()).collect_vec();
+        let read_selected_rows = async {
+            match self.read_selected_rows(reader, selection, schema, &keys).await {
+                Err(error) if !is_cut_discarded(&error) => Err(error),
+                result => Ok(result),
             }
         };
-        let ((old_rows, _old_reservation), (new_rows, _new_reservation)) =
-            futures::try_join!(read_old_rows, reader.read_rows(schema, &keys, &cuts[1]))?;
-        let has_all_rows = source.is_none_or(|source| source.has_equal_keys);
-        for ((key, columns), old_row, new_row) in itertools::izip!(&mut *values, old_rows, new_rows)
-        {
-            let computed = self.writes.computed_assignments.get(&(schema.id, hash_key(&*key)));
-            let old_row = old_row.map(|row| match computed.filter(|_| applies_own_writes) {
-                Some(computed) => {
-                    apply_assignments(schema, row.clone(), computed, |_, _| String::new())
-                        .unwrap_or(row)
+        let (selected, (current_rows, _reservation)) =
+            futures::try_join!(read_selected_rows, reader.read_rows(schema, &keys, current_cut))?;
+        for (row_index, (row, current_row)) in rows.iter_mut().zip(&current_rows).enumerate() {
+            let written = self.writes.rows.get(&(schema.id, hash_key(&row.key)));
+            let old_row = selected.as_ref().ok().and_then(|found| found.rows[row_index].as_ref());
+            row.columns.retain(|&(index, source)| {
+                let column = &schema.columns[index];
+                let current = current_row.as_ref().map(|row| &row[index]);
+                let derived = written.and_then(|found| found.find_derived_value(column.id));
+                let mut steps =
+                    derived.into_iter().flat_map(|value| value.list_later_steps(&source.cut));
+                // A merged query can follow the write, and have an earlier cut.
+                let set_value = written.and_then(|found| found.find_set_value(column.id));
+                if set_value.is_some_and(|value| !source.cut.contains_commit(value.commit)) {
+                    return true;
                 }
-                None => row,
-            });
-            columns.retain(|&index| {
-                let [old, new] =
-                    [&old_row, &new_row].map(|row| row.as_ref().map(|row| &row[index]));
-                let cell = ((schema.id, hash_key(&*key)), schema.columns[index].id);
-                (old.is_none() && !has_all_rows)
-                    || predicate(old, new, self.writes.amounts.get(&cell).copied().unwrap_or(0))
+                match (&selected, old_row, source.values.has_found_row()) {
+                    (Ok(_), Some(old_row), _) => {
+                        let expected = steps.try_fold(old_row[index].clone(), |value, step| {
+                            apply_step(column, value, step)
+                        });
+                        expected.is_none_or(|expected| Some(&expected) != current)
+                    }
+                    (Ok(SelectedRows { is_complete: false, .. }), None, _) => true,
+                    (Ok(_), None, _) | (Err(_), _, Some(false)) => {
+                        // The row can be newer than the cut of a merged query, and older than one of its parts.
+                        let is_merged = self.evicted_reads.contains_selection(source);
+                        row.uncompared_columns.extend(is_merged.then_some(index));
+                        has_upsert && current.is_some()
+                    }
+                    (Err(_), _, Some(true)) => {
+                        steps.next().is_some()
+                            || !current.is_some_and(|value| source.values.has_value(column, value))
+                    }
+                    (Err(_), _, None) => {
+                        row.uncompared_columns.push(index);
+                        false
+                    }
+                }
             });
         }
-        values.retain(|(_, columns)| !columns.is_empty());
+        let has_unknown_value = rows.iter().any(|row| !row.uncompared_columns.is_empty());
+        match selected {
+            // An insert after a recent query can replace a row that it has selected.
+            Err(error) if has_unknown_value && self.is_recent(selection) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Removes the values of `rows` that one of the session's unlisted commits has changed.
+    async fn remove_unlisted_writes(
+        &self,
+        reader: &impl RowReader,
+        schema: &Arc<TableSchema>,
+        rows: &mut [ComparedRow<'_>],
+        current_cut: &VersionVector,
+    ) -> SqlResult<()> {
+        for &CommitId { origin, sequence } in &self.writes.unlisted_commits {
+            let mut rows = rows
+                .iter_mut()
+                .filter(|row| !row.columns.is_empty() || !row.uncompared_columns.is_empty())
+                .collect_vec();
+            if rows.is_empty() {
+                break;
+            }
+            let [old_cut, new_cut] = [sequence - 1, sequence].map(|end| {
+                let mut cut = current_cut.clone();
+                cut.remove_origin(origin);
+                cut.advance_origin(origin, end);
+                cut
+            });
+            let keys = rows.iter().map(|row| row.key.clone()).collect_vec();
+            let ((old_rows, _old_reservation), (new_rows, _new_reservation)) = futures::try_join!(
+                reader.read_rows(schema, &keys, &old_cut),
+                reader.read_rows(schema, &keys, &new_cut)
+            )?;
+            for (row, old_row, new_row) in itertools::izip!(&mut rows, old_rows, new_rows) {
+                let is_unchanged = |index: usize| {
+                    old_row.as_ref().map(|row| &row[index])
+                        == new_row.as_ref().map(|row| &row[index])
+                };
+                row.columns.retain(|&(index, _)| is_unchanged(index));
+                row.uncompared_columns.retain(|&index| is_unchanged(index));
+            }
+        }
         Ok(())
     }
+
+    /// Returns the rows of `keys` as `selection` has read them, with the columns of `schema`.
+    async fn read_selected_rows(
+        &self,
+        reader: &impl RowReader,
+        Selection { table, cut, .. }: &Selection,
+        schema: &Arc<TableSchema>,
+        keys: &[Row],
+    ) -> SqlResult<SelectedRows> {
+        let mut predecessors = self.replaced_tables.get(&schema.id).into_iter().flatten();
+        let replaced =
+            predecessors.find(|old| old.schema.id == *table && !old.is_replaced_by_session);
+        // The cut of a query can hold the staged rows of a copy, but it has shown those of the source.
+        let (rows, is_complete) = match (self.find_copy_source(schema.id, cut), replaced) {
+            (_, Some(replaced)) if replaced.has_equal_keys => {
+                (read_converted_rows(reader, [&replaced.schema, schema], keys, cut).await?, true)
+            }
+            (_, Some(_)) => return Err(build_discarded_table_error(schema)),
+            (Some(source), None) => {
+                (read_copied_rows(reader, source, schema, keys, cut).await?, source.has_equal_keys)
+            }
+            (None, None) => (reader.read_rows(schema, keys, cut).await?, true),
+        };
+        Ok(SelectedRows { rows: rows.0, is_complete, _reservation: rows.1 })
+    }
+}
+
+/// Returns what `step` makes of `value` in `column`, if that is known.
+fn apply_step(column: &ColumnDefinition, value: Value, step: &Step) -> Option<Value> {
+    match (step, &value) {
+        (Step::Amount(amount), Value::Integer(number)) => {
+            amount.checked_add((*number).into())?.try_into().ok().map(Value::Integer)
+        }
+        (Step::Amount(amount), Value::Decimal(number)) => {
+            amount.checked_add(*number).map(Value::Decimal)
+        }
+        (Step::Amount(_), _) => Some(value),
+        (Step::Assignment(assignment), _) => assignment.action.compute_value(column, &value).ok(),
+        (Step::Unknown, _) => None,
+    }
+}
+
+/// Returns the rows of `keys` in `source` at `cut`, with the columns of `target`.
+async fn read_converted_rows(
+    reader: &impl RowReader,
+    [source, target]: [&Arc<TableSchema>; 2],
+    keys: &[Row],
+    cut: &VersionVector,
+) -> SqlResult<(Vec<Option<Row>>, RowReservation)> {
+    let (rows, reservation) = reader.read_rows(source, keys, cut).await?;
+    let convert_row = |row: Option<Row>| Some(convert_copied_row(source, target, &row?));
+    Ok((rows.into_iter().map(convert_row).collect(), reservation))
 }
 
 /// Returns the rows of `keys` in the copy `target` as a query of its `source` at `cut` has shown them. Unless the
@@ -269,13 +391,9 @@ async fn read_copied_rows(
 ) -> SqlResult<(Vec<Option<Row>>, RowReservation)> {
     let CopySource { schema, commit, .. } = source;
     if source.is_purged {
-        let message = format!("the source of the copy of table \"{}\" is purged", schema.name);
-        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
-            .with_retry_reason(RetryReason::DiscardedTable))
+        Err(build_discarded_table_error(schema))
     } else if source.has_equal_keys {
-        let (rows, reservation) = reader.read_rows(schema, keys, cut).await?;
-        let convert_row = |row: Option<Row>| Some(convert_copied_row(schema, target, &row?));
-        Ok((rows.into_iter().map(convert_row).collect(), reservation))
+        read_converted_rows(reader, [schema, target], keys, cut).await
     } else if source.has_foreign_writes == Some(false) {
         let mut copy_cut = cut.clone();
         copy_cut.advance_origin(commit.origin, commit.sequence);
@@ -283,6 +401,12 @@ async fn read_copied_rows(
     } else {
         Ok((vec![None; keys.len()], RowReservation::default()))
     }
+}
+
+fn build_discarded_table_error(schema: &TableSchema) -> SqlError {
+    let message = format!("the selected rows of table \"{}\" cannot be read again", schema.name);
+    SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+        .with_retry_reason(RetryReason::DiscardedTable)
 }
 
 /// Returns whether a read has failed with `error` because replicas have discarded the rows of its cut.
@@ -295,7 +419,22 @@ fn convert_copied_row(source: &TableSchema, target: &TableSchema, row: &Row) -> 
     let convert_value = |column: &ColumnDefinition| {
         let index =
             source.find_column_by_id(column.id).or(source.find_column_by_name(&column.name));
-        index.map_or(&column.missing_value, |index| &row[index]).clone()
+        let Some(index) = index else { return column.missing_value.clone() };
+        let types = [source.columns[index].column_type, column.column_type];
+        rescale_value(&row[index], types).unwrap_or_else(|| row[index].clone())
     };
     target.columns.iter().map(convert_value).collect()
+}
+
+/// Converts `value` from the first of `types` to the second, if that is a `NUMERIC` with at least its scale.
+fn rescale_value(value: &Value, types: [ColumnType; 2]) -> Option<Value> {
+    let added_digit_count = match types {
+        [ColumnType::Numeric { scale: old, .. }, ColumnType::Numeric { scale, .. }] => {
+            scale.checked_sub(old)?
+        }
+        [_, ColumnType::Numeric { scale, .. }] => scale,
+        _ => return None,
+    };
+    let factor = 10_i128.checked_pow(added_digit_count.try_into().ok()?)?;
+    Some(Value::Decimal(convert_to_exact(value)?.checked_mul(factor)?))
 }

@@ -1,5 +1,7 @@
 //! The values of a commit that are judged for conflicts against an earlier cut than its other writes.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use rumordb_replication::ReadCut;
 use rumordb_types::conflict_rule::{EarlierRead, ReadValue};
@@ -21,6 +23,8 @@ pub(super) struct EarlierReads {
     /// Applies to the whole commit if `reads` are too large.
     fallback_cut: Option<VersionVector>,
     repeated_increments: Vec<ReadValue>,
+    /// The entries of each value whose row may be newer than the cut of its read.
+    uncompared_values: Vec<(Arc<VersionVector>, Vec<ReadValue>)>,
 }
 
 impl EarlierReads {
@@ -46,6 +50,17 @@ impl EarlierReads {
         }
     }
 
+    /// Adds the `entries` of a value that the client has read at `cut`, unless its row was inserted later.
+    pub fn add_uncompared_value(&mut self, cut: &Arc<VersionVector>, mut entries: Vec<ReadValue>) {
+        if let Some(&entry) = entries.first()
+            && self.uncompared_values.len() < MAX_ENTRY_COUNT
+        {
+            entries.retain(|entry| entry.own_increment.is_some());
+            entries.push(ReadValue { own_increment: Some(ReadValue::ROW_INSERTER), ..entry });
+            self.uncompared_values.push((cut.clone(), entries));
+        }
+    }
+
     /// Adds selected or unread values that the commit increments, and that the session has incremented before.
     pub fn add_repeated_increments(&mut self, values: impl Iterator<Item = ReadValue>) {
         let values = std::mem::take(&mut self.repeated_increments).into_iter().chain(values);
@@ -65,13 +80,22 @@ impl EarlierReads {
         read_cut: Option<VersionVector>,
         token: &VersionVector,
     ) -> Option<ReadCut> {
+        let operation_count = || list_operations(mutations).count().max(1);
+        if !self.uncompared_values.is_empty() {
+            // The fallback cut cannot exempt inserts, so it would list each row that is newer than a query.
+            let max_count = MAX_ENTRY_COUNT.min(MAX_DIGESTED_ENTRY_COUNT / operation_count());
+            for (cut, entries) in std::mem::take(&mut self.uncompared_values) {
+                if self.entry_count + entries.len() + cut.iter().len() <= max_count {
+                    self.add_values(&cut, &cut, entries);
+                }
+            }
+        }
         if self.fallback_cut.is_none() && self.repeated_increments.is_empty() {
             return read_cut.map(|vector| ReadCut { vector, ..ReadCut::default() });
         }
         let mut vector = read_cut.unwrap_or_else(|| token.clone());
         if let Some(fallback_cut) = &self.fallback_cut
-            && (self.is_full()
-                || self.entry_count * list_operations(mutations).count() > MAX_DIGESTED_ENTRY_COUNT)
+            && (self.is_full() || self.entry_count * operation_count() > MAX_DIGESTED_ENTRY_COUNT)
         {
             vector.meet(fallback_cut);
             self.reads.clear();

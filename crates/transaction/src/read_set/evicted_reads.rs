@@ -1,6 +1,6 @@
 //! The queries that a session has no room for, merged into one for each table.
 //!
-//! The merged query has the meet of their cuts, and has selected at least their rows. So a limit of the
+//! The merged query has the meet of their cuts, and has selected at least their rows and columns. So a limit of the
 //! session's memory can add a conflict, but removes none.
 
 use std::collections::HashMap;
@@ -28,10 +28,6 @@ struct MergedRead {
 }
 
 impl EvictedReads {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Adds the query `selection`, which has returned the rows of `table` with `key_hashes`, or with `None` any.
     pub fn add_read(&mut self, table: TableId, key_hashes: Option<&[u64]>, selection: &Selection) {
         if key_hashes.is_some_and(<[u64]>::is_empty) {
@@ -42,10 +38,17 @@ impl EvictedReads {
             self.0.retain(|_, read| Some(read.selection.time) != oldest_time);
         }
         let read = self.0.entry(table).or_insert_with(|| MergedRead {
-            selection: selection.clone(),
+            selection: Selection {
+                table,
+                values: selection.values.merge_columns(&selection.values).into(),
+                ..selection.clone()
+            },
             filter: key_hashes.map(|_| vec![0; WORD_COUNT]),
         });
         read.selection.time = read.selection.time.max(selection.time);
+        if !read.selection.values.includes_columns(&selection.values) {
+            read.selection.values = selection.values.merge_columns(&read.selection.values).into();
+        }
         if !selection.cut.covers(&read.selection.cut) {
             Arc::make_mut(&mut read.selection.cut).meet(&selection.cut);
         }
@@ -66,7 +69,8 @@ impl EvictedReads {
 
     /// Makes the queries of `source` count for `target`, which has the same keys.
     pub fn move_table(&mut self, source: TableId, target: TableId) {
-        let Some(read) = self.0.remove(&source) else { return };
+        let Some(mut read) = self.0.remove(&source) else { return };
+        read.selection.table = target;
         if let Some(other) = self.0.insert(target, read) {
             self.add_read(target, None, &other.selection);
         }
@@ -80,8 +84,13 @@ impl EvictedReads {
         filter.as_ref().is_none_or(has_bits).then_some(selection)
     }
 
-    pub fn list_selections(&self) -> impl Iterator<Item = (TableId, &Selection)> {
-        self.0.iter().map(|(&table, read)| (table, &read.selection))
+    /// Returns whether `selection` is one of the merged queries.
+    pub fn contains_selection(&self, selection: &Selection) -> bool {
+        self.0.get(&selection.table).is_some_and(|read| std::ptr::eq(&read.selection, selection))
+    }
+
+    pub fn list_selections(&self) -> impl Iterator<Item = &Selection> {
+        self.0.values().map(|read| &read.selection)
     }
 }
 

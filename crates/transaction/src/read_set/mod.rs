@@ -1,10 +1,10 @@
 //! Tracks what a session has shown to its client, so that a later write of it can be a conflict.
 //!
-//! `selections` remembers queries, with the keys in their results (`scanned_keys`, `omitted_rows`) and the
-//! session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`).
+//! `selections` remembers queries, with the keys (`scanned_keys`, `omitted_rows`) and columns (`selected_values`) in
+//! their results, and the session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`).
 //! They can follow a write of their transaction (`trailing_queries`), or precede a copy (`selected_tables`).
 //! `returned_rows` remembers the values of `RETURNING` clauses.
-//! A commit compares what it overwrites with those (`comparison`), and names each value that another
+//! A commit compares what it overwrites with those that may have shown it (`sources`, `comparison`), and names each value that another
 //! session has changed in between (`earlier_reads`).
 
 mod comparison;
@@ -16,7 +16,9 @@ mod own_writes;
 mod returned_rows;
 mod scanned_keys;
 mod selected_tables;
+mod selected_values;
 mod selections;
+mod sources;
 mod trailing_queries;
 mod unread_rows;
 
@@ -31,12 +33,13 @@ use rumordb_types::{
     CommitId, Cut, Mutation, NodeId, SqlResult, TableId, TableSchema, VersionVector,
 };
 pub use scanned_keys::{RowCondition, ScannedKeys};
+pub use selected_values::{Exposure, SelectedValues};
 pub use selections::Access;
 pub(crate) use trailing_queries::{ReselectedValues, TrailingQueries};
 
 use self::earlier_reads::EarlierReads;
 use self::operations::{list_operations, overwrites_values};
-use self::own_writes::ValueSources;
+use self::own_writes::{PendingWrites, ValueSources};
 use self::returned_rows::ReturnedRows;
 use self::selections::Selections;
 use self::unread_rows::UnreadRows;
@@ -70,6 +73,9 @@ pub trait RowReader: Sync {
 
     /// Returns the id of the node.
     fn get_node_id(&self) -> NodeId;
+
+    /// Returns whether all members of the cluster support the peer protocol `version`.
+    fn is_version_common(&self, version: u8) -> bool;
 }
 
 /// The table that a statement writes.
@@ -86,14 +92,16 @@ pub struct ReadSet {
     selections: Selections,
     returned_rows: ReturnedRows,
     unread_rows: UnreadRows,
+    /// The writes of the running commit.
+    pending_writes: PendingWrites,
     last_commit: Option<CommitId>,
 }
 
 impl ReadSet {
     /// Returns the set of a new session.
     pub fn new(clock: Arc<dyn MonotonicClock>) -> Self {
-        let (selections, returned_rows, unread_rows) = Default::default();
-        Self { clock, selections, returned_rows, unread_rows, last_commit: None }
+        let (selections, returned_rows, unread_rows, pending_writes) = Default::default();
+        Self { clock, selections, returned_rows, unread_rows, pending_writes, last_commit: None }
     }
 
     /// Forgets all reads, because the next writes do not depend on them.
@@ -121,6 +129,7 @@ impl ReadSet {
     /// Records the commit `id`, which the session has made without a transaction.
     pub fn record_untracked_commit(&mut self, id: CommitId) {
         self.last_commit = Some(id);
+        self.selections.writes.record_commit(PendingWrites::default(), id, self.selections.now);
     }
 
     /// Records the start of a statement of `transaction` that writes to `target`, if it has one.
@@ -136,7 +145,6 @@ impl ReadSet {
         table: &CatalogTable,
         get_catalog: impl FnOnce() -> Arc<Catalog>,
     ) {
-        self.selections.writes.record_commit_id(self.last_commit);
         self.selections.follow_table(table, &mut self.returned_rows, get_catalog);
     }
 
@@ -149,6 +157,11 @@ impl ReadSet {
     /// Records whether other sessions have written `source` after those commits.
     pub fn record_source_check(&mut self, source: TableId, has_foreign_writes: bool) {
         self.selections.record_source_check(source, has_foreign_writes);
+    }
+
+    /// Records that the session's DDL turns the `committed` catalog into `catalog`.
+    pub fn record_own_ddl(&mut self, committed: &Catalog, catalog: &Catalog) {
+        self.selections.record_own_ddl(committed, catalog);
     }
 
     /// Records that the next commit fills `tables` with copies, which do not count as writes of the client.
@@ -173,7 +186,6 @@ impl ReadSet {
         let (selections, writes, id) = (&mut self.selections, &transaction.writes, table.schema.id);
         let is_table_written = writes.list_mutations(id).next().is_some();
         self.returned_rows.record_query(id, &access);
-        selections.writes.record_commit_id(self.last_commit);
         if !selections.is_statement_writing {
             selections.record_table(table);
         }
@@ -184,10 +196,8 @@ impl ReadSet {
             transaction.trailing_queries.add_query((id, &access), mutation_count, has_cut);
         }
         if let Some(cut) = &transaction.cut {
-            if let Access::KeyedScan(keys) = &access
-                && !is_table_written
-            {
-                keys.cut.get_or_init(|| cut.vector.clone());
+            if let Access::KeyedScan(keys) = &access {
+                keys.record_start(&cut.vector, writes);
             }
             selections.add_query((id, access), &cut.vector, writes);
         }
@@ -215,7 +225,6 @@ impl ReadSet {
         let (mut selection_cut, mut sources) = (None, ValueSources::default());
         self.advance_time();
         if self.selections.remove_old_selections() {
-            self.selections.writes.record_commit_id(self.last_commit);
             self.selections.remove_outdated_writes(mutations);
             let check = self.selections.check_selected_values(
                 reader,
@@ -231,17 +240,17 @@ impl ReadSet {
         if !reselected.values.is_empty() {
             let cut =
                 cut.map_or_else(|| follow_visible_cut(reader, token), |cut| cut.vector.clone());
-            for (table, key_hash) in reselected.rows_without_cut {
-                self.selections.add_selection(table, Access::Lookup(key_hash), &cut);
+            for ((table, key_hash), values) in reselected.rows_without_cut {
+                self.selections.add_selection(table, Access::Lookup(key_hash, values), &cut);
             }
             self.selections.reselection = Some((reselected.values, cut));
         }
         let copy_targets = std::mem::take(&mut self.selections.copy_targets);
+        self.pending_writes = PendingWrites::default();
         if self.selections.remove_old_selections() {
             self.selections.remove_outdated_writes(mutations);
-            for written in mutations.split(|mutation| copy_targets.contains(&mutation.schema.id)) {
-                self.selections.writes.record_commit(written, &sources, self.selections.now);
-            }
+            let written = mutations.iter().filter(|found| !copy_targets.contains(&found.schema.id));
+            self.pending_writes = self.selections.writes.prepare_commit(written, &sources);
         }
         let read_cut = selection_cut.or_else(|| Some(cut?.vector.clone())).or_else(|| {
             // The inserts of a new connection follow every deletion that is visible at its node.
@@ -272,11 +281,14 @@ impl ReadSet {
         results: Results,
         cut: Option<Cut>,
     ) {
+        let pending_writes = std::mem::take(&mut self.pending_writes);
         let Some(CommitReceipt { id, token, .. }) = receipt else {
             return self.returned_rows.clear_values();
         };
         self.advance_time();
         self.last_commit = Some(*id);
+        let time = self.selections.take_time();
+        self.selections.writes.record_commit(pending_writes, *id, time);
         self.selections.add_reselection(*id);
         self.unread_rows.finish_commit(*id);
         self.returned_rows.record_commit(*id, results, cut.map(|cut| cut.vector), &token.vector);

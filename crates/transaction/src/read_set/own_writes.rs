@@ -7,20 +7,20 @@ use std::time::Duration;
 use rumordb_types::provenance::measure_values;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, Mutation, MutationBody, Operation, OriginId, TableId,
-    TableSchema, UpsertBranch, VersionVector,
+    UpsertBranch, VersionVector,
 };
 
-use super::operations::{Cell, RowId, identify_row, replaces_row};
+use super::operations::{Cell, RowId, get_assignments, identify_row, replaces_row};
 use super::selections::Selection;
 
 /// The number of written rows that a session remembers. Of further rows it remembers only the commits.
 pub(super) const MAX_WRITTEN_KEY_COUNT: usize = 16_384;
 /// The number of those commits. A row of an earlier one can conflict with the session's own write.
 const MAX_UNLISTED_COMMIT_COUNT: usize = 256;
-/// The number of computed assignments that it remembers for one row. Further ones count as constants.
-const MAX_COMPUTED_ASSIGNMENT_COUNT: usize = 16;
-/// So do those with a larger value.
-const MAX_COMPUTED_VALUE_BYTES: usize = 256;
+/// The number of derived writes that it remembers for one value. It merges earlier ones.
+const MAX_STEP_COUNT: usize = 16;
+/// The result of a computed assignment with a larger value is unknown.
+const MAX_OPERAND_BYTES: usize = 256;
 
 /// What a session has committed since its queries.
 #[derive(Default)]
@@ -29,184 +29,272 @@ pub(super) struct OwnWrites {
     pub start_time: Option<Duration>,
     /// The rows that were written since then.
     recent_rows: Vec<RowId>,
-    /// The last write of each row. It outlasts the row's other entries.
-    pub last_writes: HashMap<RowId, LastWrite>,
-    /// The written columns of each row. `None` stands for all.
-    pub rows: HashMap<RowId, Vec<Option<ColumnId>>>,
-    /// The sums of the exact increments, after which the session still does not know the value.
-    pub amounts: HashMap<(RowId, ColumnId), i128>,
-    /// The last commit that has only incremented each value.
-    pub last_increments: HashMap<(RowId, ColumnId), CommitId>,
-    /// Whether the session's last commit has done so. It had no id when it was recorded.
-    pub pending_increments: HashMap<(RowId, ColumnId), bool>,
-    /// The last commit that has computed each value from a stored one, which no other session had changed.
-    pub last_computations: HashMap<(RowId, ColumnId), CommitId>,
-    /// The values that the session's last commit has computed so.
-    pending_computations: Vec<(RowId, ColumnId)>,
-    /// The first commit that may have inserted each row, by an upsert that could not read it.
-    pub unread_upserts: HashMap<RowId, CommitId>,
-    /// The rows of such upserts of the session's last commit.
-    pending_upserts: Vec<RowId>,
-    /// The other assignments whose results the session does not know, in order.
-    pub computed_assignments: HashMap<RowId, Vec<Assignment>>,
+    pub rows: HashMap<RowId, WrittenRow>,
     /// The tables with rows that `rows` has no room for.
     pub unlisted_tables: HashSet<TableId>,
     /// The commits with such rows, newest first.
     pub unlisted_commits: VecDeque<CommitId>,
-    /// Whether the session's last commit is another one. It had no id when it was recorded.
-    pub is_last_commit_unlisted: bool,
     /// The first run of consecutive commits in each origin.
-    pub sequences: HashMap<OriginId, RangeInclusive<u64>>,
+    sequences: HashMap<OriginId, RangeInclusive<u64>>,
 }
 
-/// When a session has last written a row.
+/// The session's writes of one row.
 #[derive(Default)]
-pub(super) struct LastWrite {
+pub(super) struct WrittenRow {
+    /// The time of the last one.
     pub time: Duration,
-    /// Whether it has ever set a value, and so knows more of the row than its earlier queries have shown.
-    pub has_overwrite: bool,
-    /// The last write of each column, except for increments, oldest first.
-    column_writes: Vec<ColumnWrite>,
-    /// The columns with entries in [`OwnWrites`].
-    columns: Vec<ColumnId>,
+    /// The last write of each column whose value the client has supplied, oldest first.
+    set_values: Vec<SetValue>,
+    /// The later writes of each column.
+    pub derived_values: Vec<DerivedValue>,
+    /// The first commit that may have inserted the row, by an upsert that could not read it.
+    pub unread_upsert: Option<CommitId>,
 }
 
-impl LastWrite {
-    fn find_column_write(&self, column: ColumnId) -> Option<&ColumnWrite> {
-        self.column_writes
-            .iter()
-            .rfind(|write| write.column.is_none_or(|written| written == column))
-    }
-}
-
-struct ColumnWrite {
+/// A write after which the client knows the value, so that no earlier query of it counts.
+pub(super) struct SetValue {
     /// `None` stands for all.
     column: Option<ColumnId>,
-    time: Duration,
-    /// Stands for the queries of the same transaction that have shown the value.
-    reselection: Option<Selection>,
+    pub time: Duration,
+    pub commit: CommitId,
+    /// Stands for the queries of the same transaction that may have shown the value.
+    pub reselection: Option<Selection>,
+}
+
+/// Increments and computed assignments of one column, whose results the client does not know.
+pub(super) struct DerivedValue {
+    pub column: ColumnId,
+    /// Oldest first, from the last computed assignment on.
+    pub steps: Vec<(CommitId, Step)>,
+    /// The last commit that has only incremented the value.
+    pub last_increment: Option<CommitId>,
+    /// The last commit that has computed it from a stored value, which no other session had changed.
+    last_computation: Option<CommitId>,
+}
+
+/// One or more derived writes.
+pub(super) enum Step {
+    /// The sum of exact increments.
+    Amount(i128),
+    Assignment(Box<Assignment>),
+    /// Writes whose result is unknown.
+    Unknown,
 }
 
 /// What the values of a commit were computed from.
 #[derive(Default)]
 pub(super) struct ValueSources {
-    /// The tables whose values it computes from their stored rows.
-    pub recomputed_tables: HashSet<TableId>,
+    /// The values that it computes from their stored rows.
+    pub computed_values: HashSet<(RowId, ColumnId)>,
     /// Those of the values that another session has changed since their query.
     pub changed_values: HashSet<(RowId, ColumnId)>,
 }
 
+/// The writes of a commit that may still fail.
+#[derive(Default)]
+pub(super) struct PendingWrites {
+    writes: Vec<(RowId, Effect)>,
+    unlisted_tables: Vec<TableId>,
+}
+
+enum Effect {
+    /// Sets a column, or with `None` all.
+    Set(Option<ColumnId>),
+    Increment(Assignment),
+    /// Has no assignment if that is too large.
+    Computation(ColumnId, Option<Assignment>),
+    /// Computes the column from a value of another session that the client has not read.
+    UnreadComputation(ColumnId),
+    UnreadUpsert,
+}
+
+impl WrittenRow {
+    /// Returns the last write of `column` whose value the client has supplied.
+    pub fn find_set_value(&self, column: ColumnId) -> Option<&SetValue> {
+        self.set_values.iter().rfind(|value| value.column.is_none_or(|set| set == column))
+    }
+
+    pub fn find_derived_value(&self, column: ColumnId) -> Option<&DerivedValue> {
+        self.derived_values.iter().find(|value| value.column == column)
+    }
+
+    /// Returns whether a query of the same transaction may have shown one of the values.
+    pub fn has_reselection(&self) -> bool {
+        self.set_values.iter().any(|value| value.reselection.is_some())
+    }
+
+    /// Iterates over the session's commits that can be writers of `column`, and that have hidden no unread value.
+    pub fn list_commits(&self, column: ColumnId) -> impl Iterator<Item = CommitId> {
+        let derived = self.find_derived_value(column);
+        let commits = [
+            self.find_set_value(column).map(|value| value.commit),
+            derived.and_then(|value| value.last_increment),
+            derived.and_then(|value| value.last_computation),
+            self.unread_upsert,
+        ];
+        commits.into_iter().flatten()
+    }
+
+    fn apply_effect(&mut self, effect: Effect, commit: CommitId) {
+        match effect {
+            Effect::Set(column) => {
+                let is_kept = |other| column.is_some() && column != other;
+                self.set_values.retain(|value| is_kept(value.column));
+                self.derived_values.retain(|value| is_kept(Some(value.column)));
+                let time = self.time;
+                self.set_values.reserve_exact(1);
+                self.set_values.push(SetValue { column, time, commit, reselection: None });
+            }
+            Effect::Increment(assignment) => {
+                let set_commit = self.find_set_value(assignment.column).map(|value| value.commit);
+                let value = self.update_derived_value(assignment.column);
+                let has_assignment = set_commit == Some(commit)
+                    || (value.last_increment != Some(commit)
+                        && value.steps.last().is_some_and(|step| step.0 == commit));
+                value.last_increment = (!has_assignment).then_some(commit);
+                let amount = assignment.action.get_exact_amount();
+                value.add_step(
+                    commit,
+                    amount.map_or_else(|| Step::Assignment(assignment.into()), Step::Amount),
+                );
+            }
+            Effect::Computation(column, assignment) => {
+                let step = assignment.map_or(Step::Unknown, |found| Step::Assignment(found.into()));
+                let value = self.update_derived_value(column);
+                (value.steps, value.last_increment) = (vec![(commit, step)], None);
+                value.last_computation = Some(commit);
+            }
+            Effect::UnreadComputation(column) => {
+                let value = self.update_derived_value(column);
+                value.steps = vec![(commit, Step::Unknown)];
+                (value.last_increment, value.last_computation) = (None, None);
+            }
+            Effect::UnreadUpsert => _ = self.unread_upsert.get_or_insert(commit),
+        }
+    }
+
+    fn update_derived_value(&mut self, column: ColumnId) -> &mut DerivedValue {
+        let index = self.derived_values.iter().position(|value| value.column == column);
+        let index = index.unwrap_or_else(|| {
+            let (steps, last_increment, last_computation) = Default::default();
+            self.derived_values.reserve_exact(1);
+            self.derived_values.push(DerivedValue {
+                column,
+                steps,
+                last_increment,
+                last_computation,
+            });
+            self.derived_values.len() - 1
+        });
+        &mut self.derived_values[index]
+    }
+}
+
+impl DerivedValue {
+    fn add_step(&mut self, commit: CommitId, step: Step) {
+        self.steps.push((commit, step));
+        if self.steps.len() > MAX_STEP_COUNT {
+            let sum_amounts = |(index, pair): (usize, &[(CommitId, Step)])| match pair {
+                [(_, Step::Amount(left)), (_, Step::Amount(right))] => {
+                    Some((index, Step::Amount(left.saturating_add(*right))))
+                }
+                _ => None,
+            };
+            let sum = self.steps.windows(2).enumerate().find_map(sum_amounts);
+            let (index, step) = sum.unwrap_or((0, Step::Unknown));
+            self.steps.remove(index);
+            self.steps[index].1 = step;
+        }
+    }
+
+    /// Iterates over the steps that `cut` lacks.
+    pub fn list_later_steps(&self, cut: &VersionVector) -> impl Iterator<Item = &Step> {
+        let steps = self.steps.iter().filter(|(commit, _)| !cut.contains_commit(*commit));
+        steps.map(|(_, step)| step)
+    }
+}
+
 impl OwnWrites {
-    pub(super) fn record_commit(
-        &mut self,
-        mutations: &[Mutation],
+    /// Returns what [`Self::record_commit`] needs of `mutations`.
+    pub fn prepare_commit<'a>(
+        &self,
+        mutations: impl Iterator<Item = &'a Mutation>,
         sources: &ValueSources,
-        now: Duration,
-    ) {
+    ) -> PendingWrites {
+        let (mut pending, mut row_count) = (PendingWrites::default(), self.rows.len());
         for Mutation { schema, body } in mutations {
             match body {
                 MutationBody::Operations(operations)
-                    if self.rows.len() + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
+                    if row_count + operations.len() <= MAX_WRITTEN_KEY_COUNT =>
                 {
-                    operations
-                        .iter()
-                        .for_each(|operation| self.add_row(schema, operation, sources, now));
+                    for operation in operations {
+                        let row = identify_row(schema, operation);
+                        row_count += usize::from(!self.rows.contains_key(&row));
+                        pending.add_operation(row, operation, sources);
+                    }
                 }
-                _ => {
-                    self.unlisted_tables.insert(schema.id);
-                    self.is_last_commit_unlisted = true;
-                }
+                _ => pending.unlisted_tables.push(schema.id),
             }
         }
-        if !self.recent_rows.is_empty() || !self.unlisted_tables.is_empty() {
+        pending
+    }
+
+    /// Records that `commit` has made the writes of `pending`.
+    pub fn record_commit(&mut self, pending: PendingWrites, commit: CommitId, now: Duration) {
+        for (row, effect) in pending.writes {
+            let start_time = *self.start_time.get_or_insert(now);
+            let is_listed = self.rows.get(&row).is_some_and(|found| found.time >= start_time);
+            self.recent_rows.extend((!is_listed).then_some(row));
+            let written = self.rows.entry(row).or_default();
+            written.time = now;
+            written.apply_effect(effect, commit);
+        }
+        if !pending.unlisted_tables.is_empty() {
             self.start_time.get_or_insert(now);
+            self.unlisted_tables.extend(pending.unlisted_tables);
+            self.unlisted_commits.push_front(commit);
+            self.unlisted_commits.truncate(MAX_UNLISTED_COMMIT_COUNT);
+        }
+        if self.start_time.is_some() {
+            let CommitId { origin, sequence } = commit;
+            let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
+            if sequences.end() + 1 == sequence {
+                *sequences = *sequences.start()..=sequence;
+            }
         }
     }
 
     /// Discards what only applies to the queries so far. Returns the rows that were written since the last call.
-    pub(super) fn end_run(&mut self) -> Vec<RowId> {
-        (self.start_time, self.is_last_commit_unlisted) = (None, false);
+    pub fn end_run(&mut self) -> Vec<RowId> {
+        self.start_time = None;
         (self.unlisted_tables, self.unlisted_commits, self.sequences) = Default::default();
         std::mem::take(&mut self.recent_rows)
     }
 
-    /// Forgets what the session has written to `row`, except for the time.
-    pub(super) fn remove_values(&mut self, row: RowId) {
-        self.rows.remove(&row);
-        self.computed_assignments.remove(&row);
-        self.unread_upserts.remove(&row);
-        let Some(last_write) = self.last_writes.get_mut(&row) else { return };
-        last_write.column_writes.clear();
-        for column in std::mem::take(&mut last_write.columns) {
-            self.amounts.remove(&(row, column));
-            self.last_increments.remove(&(row, column));
-            self.last_computations.remove(&(row, column));
-        }
-    }
-
-    /// Returns the time of the session's last write of `column` in `row` that is no increment, if it has set
-    /// that value, and the query of the same transaction that has shown it.
-    pub(super) fn find_write(
-        &self,
-        row: RowId,
-        column: ColumnId,
-    ) -> Option<(Duration, Option<&Selection>)> {
-        self.rows.get(&row).filter(|columns| contains_column(columns, column))?;
-        let last_write = self.last_writes.get(&row)?;
-        let write = last_write.find_column_write(column);
-        Some(
-            write.map_or((last_write.time, None), |write| (write.time, write.reselection.as_ref())),
-        )
-    }
-
-    /// Records that `selection` has shown the last write of `column` in `row`.
-    pub(super) fn record_reselection(&mut self, (row, column): Cell, selection: &Selection) {
-        let writes =
-            self.last_writes.get_mut(&row).into_iter().flat_map(|last| &mut last.column_writes);
-        for write in writes.filter(|write| write.column == column) {
-            write.reselection = Some(selection.clone());
+    /// Records that `selection` may have shown the last write of `column` in `row`.
+    pub fn record_reselection(&mut self, (row, column): Cell, selection: &Selection) {
+        let values = self.rows.get_mut(&row).into_iter().flat_map(|found| &mut found.set_values);
+        for value in values.filter(|value| value.column == column) {
+            value.reselection = Some(selection.clone());
         }
     }
 
     /// Makes the writes of `source` count for its copy `target`, whose only writer is the copy.
-    pub(super) fn move_rows(
+    pub fn move_rows(
         &mut self,
         source: TableId,
         target: TableId,
         map_column: impl Fn(ColumnId) -> ColumnId,
     ) {
-        let rows: Vec<_> = self.last_writes.keys().filter(|row| row.0 == source).copied().collect();
-        for row in rows {
-            let new_row = (target, row.1);
-            let (columns, computed) =
-                (self.rows.remove(&row), self.computed_assignments.remove(&row));
-            let Some(last_write) = self.last_writes.get_mut(&row) else { continue };
-            let (mut column_writes, old_columns) =
-                (std::mem::take(&mut last_write.column_writes), last_write.columns.clone());
-            let (time, has_overwrite) = (last_write.time, last_write.has_overwrite);
-            if !self.last_writes.contains_key(&new_row) {
-                for &column in &old_columns {
-                    let amount = self.amounts.get(&(row, column)).copied();
-                    self.amounts
-                        .extend(amount.map(|amount| ((new_row, map_column(column)), amount)));
-                }
-                let map_columns = |columns: Vec<Option<ColumnId>>| {
-                    columns.into_iter().map(|column| column.map(&map_column)).collect()
-                };
-                self.rows.extend(columns.map(|columns| (new_row, map_columns(columns))));
-                if let Some(mut computed) = computed {
-                    computed.iter_mut().for_each(|found| found.column = map_column(found.column));
-                    self.computed_assignments.insert(new_row, computed);
-                }
-                column_writes
-                    .iter_mut()
-                    .for_each(|write| write.column = write.column.map(&map_column));
-                let columns = old_columns.into_iter().map(&map_column).collect();
-                self.last_writes
-                    .insert(new_row, LastWrite { time, has_overwrite, column_writes, columns });
+        for (row, mut written) in Vec::from_iter(self.rows.extract_if(|row, _| row.0 == source)) {
+            for value in &mut written.set_values {
+                value.column = value.column.map(&map_column);
+                value.reselection.iter_mut().for_each(|selection| selection.table = target);
             }
-            self.remove_values(row);
-            self.last_writes.remove(&row);
+            for value in &mut written.derived_values {
+                value.column = map_column(value.column);
+            }
+            self.rows.entry((target, row.1)).or_insert(written);
         }
         self.recent_rows.iter_mut().filter(|row| row.0 == source).for_each(|row| row.0 = target);
         if self.unlisted_tables.remove(&source) {
@@ -214,99 +302,8 @@ impl OwnWrites {
         }
     }
 
-    fn add_row(
-        &mut self,
-        schema: &TableSchema,
-        operation: &Operation,
-        sources: &ValueSources,
-        now: Duration,
-    ) {
-        if matches!(operation, Operation::Skip { .. }) {
-            return;
-        }
-        let row = identify_row(schema, operation);
-        let is_computed = sources.recomputed_tables.contains(&schema.id);
-        let columns = self.rows.entry(row).or_default();
-        let last_write = self.last_writes.entry(row).or_default();
-        if last_write.time < self.start_time.unwrap_or(now) || self.recent_rows.is_empty() {
-            self.recent_rows.push(row);
-        }
-        if matches!(operation, Operation::Upsert { branch: UpsertBranch::Unknown, .. }) {
-            self.pending_upserts.push(row);
-        }
-        let build_write = |column| ColumnWrite { column, time: now, reselection: None };
-        match operation {
-            Operation::Upsert { assignments, .. } | Operation::Update { assignments, .. }
-                if !replaces_row(operation) =>
-            {
-                for assignment @ Assignment { column, action } in assignments {
-                    if !action.is_increment() {
-                        last_write.column_writes.retain(|write| write.column != Some(*column));
-                        last_write.column_writes.push(build_write(Some(*column)));
-                    }
-                    if !last_write.columns.contains(column) {
-                        last_write.columns.push(*column);
-                    }
-                    *self.pending_increments.entry((row, *column)).or_insert(true) &=
-                        action.is_increment();
-                    match action.get_exact_amount() {
-                        Some(amount) => {
-                            let sum = self.amounts.entry((row, *column)).or_default();
-                            *sum = sum.saturating_add(amount);
-                        }
-                        _ if action.is_increment()
-                            || (is_computed
-                                && !sources.changed_values.contains(&(row, *column))) =>
-                        {
-                            if !action.is_increment() {
-                                self.amounts.remove(&(row, *column));
-                                self.pending_computations.push((row, *column));
-                            }
-                            let computed = self.computed_assignments.entry(row).or_default();
-                            computed.retain(|earlier| {
-                                action.is_increment() || earlier.column != *column
-                            });
-                            let is_small =
-                                measure_values(std::slice::from_ref(action.get_operand()))
-                                    <= MAX_COMPUTED_VALUE_BYTES;
-                            if is_small && computed.len() < MAX_COMPUTED_ASSIGNMENT_COUNT {
-                                computed.push(assignment.clone());
-                            } else {
-                                columns.push(Some(*column));
-                            }
-                        }
-                        _ if is_computed => {}
-                        _ => columns.push(Some(*column)),
-                    }
-                }
-            }
-            _ => {
-                columns.push(None);
-                last_write.column_writes = vec![build_write(None)];
-            }
-        }
-        columns.sort_unstable();
-        columns.dedup();
-        last_write.time = now;
-        last_write.has_overwrite |= !columns.is_empty();
-        // A column that the session has set is compared with a later query, which may have shown any of its
-        // increments. Only a query of the same transaction has shown none.
-        let has_unknown_source = |column| {
-            contains_column(columns, column)
-                && last_write
-                    .find_column_write(column)
-                    .is_none_or(|write| write.reselection.is_none())
-        };
-        for &column in last_write.columns.iter().filter(|&&column| has_unknown_source(column)) {
-            self.amounts.remove(&(row, column));
-        }
-        if let Some(computed) = self.computed_assignments.get_mut(&row) {
-            computed.retain(|assignment| !has_unknown_source(assignment.column));
-        }
-    }
-
     /// Returns `cut` with the runs of commits that directly follow it.
-    pub(super) fn extend_cut(&self, mut cut: VersionVector) -> VersionVector {
+    pub fn extend_cut(&self, mut cut: VersionVector) -> VersionVector {
         for (&origin, sequences) in &self.sequences {
             if cut.get_sequence(origin) + 1 >= *sequences.start() {
                 cut.advance_origin(origin, *sequences.end());
@@ -314,34 +311,33 @@ impl OwnWrites {
         }
         cut
     }
+}
 
-    pub(super) fn record_commit_id(&mut self, last_commit: Option<CommitId>) {
-        let increments = self.pending_increments.drain().filter(|&(_, is_increment)| is_increment);
-        self.last_increments
-            .extend(increments.filter_map(|(value, _)| Some((value, last_commit?))));
-        let computations = self.pending_computations.drain(..);
-        self.last_computations.extend(computations.filter_map(|value| Some((value, last_commit?))));
-        for (row, commit) in
-            self.pending_upserts.drain(..).filter_map(|row| Some((row, last_commit?)))
-        {
-            self.unread_upserts.entry(row).or_insert(commit);
+impl PendingWrites {
+    fn add_operation(&mut self, row: RowId, operation: &Operation, sources: &ValueSources) {
+        if replaces_row(operation) {
+            return self.writes.push((row, Effect::Set(None)));
         }
-        if let Some(CommitId { origin, sequence }) = self.start_time.and(last_commit) {
-            let sequences = self.sequences.entry(origin).or_insert(sequence..=sequence);
-            if sequences.end() + 1 == sequence {
-                *sequences = *sequences.start()..=sequence;
-            }
+        if matches!(operation, Operation::Upsert { branch: UpsertBranch::Unknown, .. }) {
+            self.writes.push((row, Effect::UnreadUpsert));
         }
-        if let (true, Some(commit)) =
-            (std::mem::take(&mut self.is_last_commit_unlisted), last_commit)
-        {
-            self.unlisted_commits.push_front(commit);
-            self.unlisted_commits.truncate(MAX_UNLISTED_COMMIT_COUNT);
+        for assignment in get_assignments(operation) {
+            let column = assignment.column;
+            let effect = if assignment.action.is_increment() {
+                Effect::Increment(assignment.clone())
+            } else if !sources.computed_values.contains(&(row, column)) {
+                Effect::Set(Some(column))
+            } else if sources.changed_values.contains(&(row, column)) {
+                Effect::UnreadComputation(column)
+            } else {
+                Effect::Computation(column, is_small(assignment).then(|| assignment.clone()))
+            };
+            self.writes.push((row, effect));
         }
     }
 }
 
-/// Returns whether `columns`, an entry of [`OwnWrites::rows`], includes `column`.
-fn contains_column(columns: &[Option<ColumnId>], column: ColumnId) -> bool {
-    columns.contains(&None) || columns.contains(&Some(column))
+/// Returns whether a session may remember the operand of `assignment`.
+pub(super) fn is_small(assignment: &Assignment) -> bool {
+    measure_values(std::slice::from_ref(assignment.action.get_operand())) <= MAX_OPERAND_BYTES
 }

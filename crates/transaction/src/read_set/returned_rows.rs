@@ -133,7 +133,11 @@ impl ReturnedRows {
     pub fn record_query(&mut self, table: TableId, access: &Access) {
         match access {
             _ if self.rows.is_empty() => {}
-            Access::Lookup(key_hash) => drop(self.rows.remove(&(table, *key_hash))),
+            Access::Lookup(key_hash, shown) => {
+                if let Some(values) = self.rows.get_mut(&(table, *key_hash)) {
+                    values.retain(|value| !shown.has_shown_column(value.column));
+                }
+            }
             Access::KeyedScan(keys) => {
                 self.scans.push_back((table, keys.clone(), self.commit_count));
                 if self.scans.len() > MAX_SCAN_COUNT {
@@ -143,12 +147,12 @@ impl ReturnedRows {
                     self.scans.drain(..MAX_SCAN_COUNT);
                 }
             }
-            Access::Aggregation => {}
+            Access::Aggregation(_) => {}
         }
     }
 
     pub fn contains_row(&self, row: RowId) -> bool {
-        self.rows.contains_key(&row)
+        self.rows.get(&row).is_some_and(|values| !values.is_empty())
     }
 
     /// Iterates over the scans that may have returned those rows again, oldest first.
@@ -274,6 +278,7 @@ impl ReturnedRows {
                 && !self.scans.iter().any(|(table, keys, commit_count)| {
                     *table == row.0
                         && value.commit_number < *commit_count
+                        && keys.values.has_shown_column(value.column)
                         && keys.has_returned_key(row.1)
                 })
         });
@@ -331,6 +336,7 @@ impl ReadSet {
         else {
             return;
         };
+        self.selections.record_computed_values(schema, operations, write.recomputed_columns);
         for operation in operations {
             if returned.rows.is_empty() || uses.overwrites.len() >= MAX_ROW_COUNT {
                 break;

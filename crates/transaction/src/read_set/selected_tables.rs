@@ -2,7 +2,7 @@
 //!
 //! A copy keeps the privilege id of its table. Before the session first writes the copy, its queries, returned
 //! values and own writes move from the id of the source to that of the copy. The cut of a query then tells which of the
-//! two it has read. After a `TRUNCATE` or a swap, they count only for the rows that have no later query.
+//! two it has read. After a `TRUNCATE` or a swap, they keep their id, and count as earlier queries of the new table.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use rumordb_types::{ColumnId, ColumnType, CommitId, TableId, TableSchema, Versio
 
 use super::returned_rows::ReturnedRows;
 use super::selections::{Selection, Selections};
+use super::{Exposure, SelectedValues};
 
 /// Fewer entries are not worth a search for the tables without queries.
 const MIN_PRUNED_TABLE_COUNT: usize = 64;
@@ -24,6 +25,17 @@ pub(super) struct SelectedTable {
     name: String,
     privilege_id: TableId,
     schema: Arc<TableSchema>,
+    /// Whether the session's own DDL has taken that name from it.
+    is_replaced_by_session: bool,
+}
+
+/// A selected table whose name or privilege id another table has taken, other than by a committed copy.
+pub(super) struct ReplacedTable {
+    pub schema: Arc<TableSchema>,
+    /// Whether the session has replaced it itself, and so knows that its rows are gone.
+    pub is_replaced_by_session: bool,
+    /// Whether a key has the same hash in both tables.
+    pub has_equal_keys: bool,
 }
 
 /// A table that queries have read, and that the copy of `commit` has replaced.
@@ -47,20 +59,29 @@ impl Selections {
                 self.prune_tables();
                 let CatalogTable { name, privilege_id, schema, .. } = table;
                 let (name, privilege_id, schema) = (name.clone(), *privilege_id, schema.clone());
-                self.selected_tables.push(SelectedTable { name, privilege_id, schema });
+                let is_replaced_by_session = false;
+                self.selected_tables.push(SelectedTable {
+                    name,
+                    privilege_id,
+                    schema,
+                    is_replaced_by_session,
+                });
             }
         }
     }
 
     fn prune_tables(&mut self) {
         if self.selected_tables.len() >= MIN_PRUNED_TABLE_COUNT {
-            let ids = self.list_table_selections().map(|(id, _)| id);
+            let selections = self.list_row_selections().chain(self.latest_scans.values());
+            let ids = selections.map(|selection| selection.table);
             let ids: HashSet<_> =
                 ids.chain(self.deferred_queries.iter().map(|query| query.0)).collect();
             self.selected_tables.retain(|table| ids.contains(&table.schema.id));
             self.selected_tables
                 .drain(..self.selected_tables.len().saturating_sub(MAX_TABLE_COUNT));
             self.copy_sources.retain(|id, _| ids.contains(id));
+            self.replaced_tables
+                .retain(|_, tables| tables.iter().any(|old| ids.contains(&old.schema.id)));
         }
     }
 
@@ -72,23 +93,28 @@ impl Selections {
         get_catalog: impl FnOnce() -> Arc<Catalog>,
     ) {
         let id = table.schema.id;
-        let find_predecessor = |selections: &Self| {
-            let predecessor = selections.selected_tables.iter().rfind(|found| {
-                found.schema.id != id
-                    && (found.privilege_id == table.privilege_id || found.name == table.name)
-            });
-            predecessor.map(|found| found.schema.id)
+        let is_predecessor = |found: &&SelectedTable| {
+            found.schema.id != id
+                && (found.privilege_id == table.privilege_id || found.name == table.name)
         };
-        if find_predecessor(self).is_none() && !self.copy_sources.contains_key(&id) {
+        if !self.selected_tables.iter().any(|found| is_predecessor(&found))
+            && !self.copy_sources.contains_key(&id)
+        {
+            self.replaced_tables.remove(&id);
             return;
         }
         let catalog = get_catalog();
         // The transaction's own copy can be rolled back.
         let committed = catalog.find_relation_by_privilege_id(table.privilege_id);
-        if committed.is_some_and(|committed| committed.schema.id == id) {
+        let is_committed = committed.is_some_and(|committed| committed.schema.id == id);
+        if is_committed {
             let generations = self.list_generations(table.privilege_id).filter(|old| old.id != id);
             for schema in generations.cloned().collect_vec() {
                 if let Some(&(commit, _)) = catalog.find_generation_copy(schema.id) {
+                    // Its last definition has the defaults of the columns that were added since the queries.
+                    let retired = catalog.find_retired_generation(schema.id);
+                    let schema =
+                        retired.map_or(schema, |found| found.get_relation().schema.clone());
                     self.move_to_copy((schema, commit), table, returned_rows);
                 }
             }
@@ -99,7 +125,44 @@ impl Selections {
             }
             sources.drain(..sources.iter().rposition(|source| source.is_purged).unwrap_or(0));
         }
-        self.replaced_tables.extend(find_predecessor(self).map(|predecessor| (id, predecessor)));
+        let predecessors = self.selected_tables.iter().rev().filter(is_predecessor);
+        let predecessors =
+            predecessors.unique_by(|found| found.schema.id).map(|found| ReplacedTable {
+                schema: found.schema.clone(),
+                is_replaced_by_session: found.is_replaced_by_session || !is_committed,
+                has_equal_keys: has_equal_keys(&found.schema, table),
+            });
+        let predecessors = predecessors.collect_vec();
+        // An earlier successor of those tables can no longer be written.
+        self.replaced_tables.retain(|_, others| {
+            !others.is_empty()
+                && !others.iter().any(|other| {
+                    predecessors.iter().any(|found| found.schema.id == other.schema.id)
+                })
+        });
+        self.replaced_tables.insert(id, predecessors);
+    }
+
+    /// Records that the session's DDL turns the `committed` catalog into `catalog`.
+    pub fn record_own_ddl(&mut self, committed: &Catalog, catalog: &Catalog) {
+        for table in &mut self.selected_tables {
+            let has_table = |catalog: &Catalog| {
+                let found = catalog.find_relation(&table.name);
+                found.is_some_and(|found| found.schema.id == table.schema.id)
+            };
+            table.is_replaced_by_session |= has_table(committed) && !has_table(catalog);
+        }
+    }
+
+    /// Returns the selected tables that `table` has replaced.
+    pub fn list_predecessor_ids(&self, table: TableId) -> Vec<TableId> {
+        let predecessors = self.replaced_tables.get(&table).into_iter().flatten();
+        predecessors.map(|replaced| replaced.schema.id).collect()
+    }
+
+    /// Returns the schema with which the latest query has read `table`.
+    pub fn find_selected_schema(&self, table: TableId) -> Option<&Arc<TableSchema>> {
+        self.selected_tables.iter().map(|found| &found.schema).rfind(|schema| schema.id == table)
     }
 
     /// Moves what the session knows of the table of `schema`, which `commit` has copied, to `table`.
@@ -114,14 +177,15 @@ impl Selections {
         if has_equal_keys {
             let map_column = |column| map_column(&schema, column, table);
             returned_rows.move_rows((source_id, target_id), map_column, |key_hash| {
-                self.selections.contains_key(&(target_id, Some(key_hash)))
-                    || self.earlier_rows.contains_key(&(target_id, key_hash))
+                self.lookups.contains_key(&(target_id, key_hash))
             });
             self.move_queries(source_id, target_id);
             self.writes.move_rows(source_id, target_id, map_column);
         } else {
             if let Some(cut) = returned_rows.take_oldest_cut(source_id) {
-                let selection = Selection { time: self.now, cut: cut.into(), is_aggregated: false };
+                let values = SelectedValues::new(schema.clone(), Exposure::Possible, []).into();
+                let selection =
+                    Selection { table: target_id, time: self.now, cut: cut.into(), values };
                 self.evicted_reads.add_read(target_id, None, &selection);
             }
             self.merge_queries(source_id, target_id);

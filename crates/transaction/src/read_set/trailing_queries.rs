@@ -15,7 +15,7 @@ use super::operations::{
     Cell, RowId, get_assignments, identify_row, list_operations, replaces_row,
 };
 use super::own_writes::MAX_WRITTEN_KEY_COUNT;
-use super::{Access, ScannedKeys};
+use super::{Access, ScannedKeys, SelectedValues};
 use crate::WriteSet;
 
 /// A further lookup or scan counts for all rows of its table.
@@ -28,7 +28,7 @@ pub(crate) struct TrailingQueries {
     lookups: HashMap<RowId, usize>,
     scans: Vec<(TableId, Arc<ScannedKeys>, usize)>,
     tables: HashMap<TableId, usize>,
-    rows_without_cut: HashSet<RowId>,
+    rows_without_cut: HashMap<RowId, Arc<SelectedValues>>,
 }
 
 /// What those queries have shown of the writes of a commit.
@@ -37,7 +37,7 @@ pub(crate) struct ReselectedValues {
     /// The values whose last write a query has followed. `None` stands for a write of the whole row.
     pub(super) values: HashSet<Cell>,
     /// The inserted rows whose lookups have read no cut.
-    pub(super) rows_without_cut: HashSet<RowId>,
+    pub(super) rows_without_cut: HashMap<RowId, Arc<SelectedValues>>,
 }
 
 impl TrailingQueries {
@@ -49,10 +49,11 @@ impl TrailingQueries {
         has_cut: bool,
     ) {
         match *access {
-            Access::Aggregation => {}
-            Access::Lookup(key_hash) if self.lookups.len() < MAX_LOOKUP_COUNT => {
+            Access::Aggregation(_) => {}
+            Access::Lookup(key_hash, ref values) if self.lookups.len() < MAX_LOOKUP_COUNT => {
                 self.lookups.insert((table, key_hash), mutation_count);
-                self.rows_without_cut.extend((!has_cut).then_some((table, key_hash)));
+                self.rows_without_cut
+                    .extend((!has_cut).then(|| ((table, key_hash), values.clone())));
             }
             Access::KeyedScan(ref keys) if self.scans.len() < MAX_SCAN_COUNT => {
                 self.scans.push((table, keys.clone(), mutation_count));
