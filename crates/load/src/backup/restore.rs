@@ -21,7 +21,7 @@ use super::manifest::{Manifest, read_catalog};
 use super::table_selection::select_table;
 use crate::cluster::{
     COMMIT_AND_SHOW_TOKEN, Cluster, begin_transaction, convert_error, parse_rows, print_warning,
-    quote_literal,
+    query_rows, quote_literal,
 };
 use crate::location::{InputFile, Location};
 use crate::source::{interleave_pieces, open_sources};
@@ -34,6 +34,9 @@ const RECEIPT_TABLE: &str = "rumordb_stores.receipts";
 const CONFIRM_RECEIPTS: &str = "UPDATE rumordb_stores.receipts \
     SET replicated_sequence = applied_sequence, unreplicated_commits = '\\x00' \
     WHERE replicated_sequence < applied_sequence";
+
+/// The first peer protocol whose nodes restore conflicts and the former identities of tables.
+const FULL_RESTORE_PROTOCOL_VERSION: u8 = 9;
 
 /// By their paths in the manifest.
 type VerifiedFiles = HashMap<PathBuf, InputFile>;
@@ -69,6 +72,11 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<BackupSummary> {
     let inputs = verify_files(&manifest, &directory).await?;
     let summary = manifest.build_summary(&catalog);
     rename_duplicate_indexes(&mut catalog);
+    if summary.conflict_count > 0
+        || catalog.tables.iter().any(|table| table.former_identity.is_some())
+    {
+        check_node_versions(&client).await.context("nothing was restored")?;
+    }
     check_names(&client, &catalog).await.context("nothing was restored")?;
 
     let tables = CatalogDump {
@@ -131,6 +139,20 @@ fn rename_duplicate_indexes(catalog: &mut CatalogDump) {
         ));
         *name = new_name;
     }
+}
+
+/// Fails if a node would silently ignore the parts of a catalog that its release lacks.
+async fn check_node_versions(client: &Client) -> Result<()> {
+    let query = format!(
+        "SELECT node FROM system.nodes WHERE protocol_version < {FULL_RESTORE_PROTOCOL_VERSION} ORDER BY node"
+    );
+    let nodes = query_rows::<1>(client, &query).await.map_err(LoadError)?.concat();
+    ensure!(
+        nodes.is_empty(),
+        "the backup has conflicts or tables of stores, which an earlier release cannot restore; upgrade the nodes {}",
+        nodes.join(", ")
+    );
+    Ok(())
 }
 
 /// Fails unless the role of `client` can create all objects of `catalog`.
