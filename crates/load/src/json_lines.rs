@@ -11,7 +11,7 @@ use itertools::Itertools;
 use rumordb_sql::{list_json_elements, list_json_fields, quote_element, unquote_json};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
 
-use crate::convert::ColumnBuilder;
+use crate::convert::{ColumnBuilder, standardize_text};
 use crate::csv::{BlockReader, TextBlock};
 use crate::location::InputFile;
 use crate::table::{FieldMapping, Table, check_field_names};
@@ -90,7 +90,7 @@ impl JsonLinesFile {
         options: &FormatOptions,
     ) -> SqlResult<RecordBatch> {
         // A number of JSON has one notation.
-        let options = &FormatOptions { decimal_separator: None, ..options.clone() };
+        let number_options = &FormatOptions { decimal_separator: None, ..options.clone() };
         let mut builders = self
             .mapping
             .fields
@@ -100,12 +100,15 @@ impl JsonLinesFile {
         visit_objects(block, self.encoding, options, |fields| {
             for (builder, (index, column)) in builders.iter_mut().zip(&self.mapping.fields) {
                 let position = fields.binary_search_by(|(key, _)| (**key).cmp(&self.keys[*index]));
-                let text = match position.map_or("null", |position| fields[position].1) {
+                let json = position.map_or("null", |position| fields[position].1);
+                let value_options = if json.starts_with('"') { options } else { number_options };
+                let text = match json {
                     json if json != "null" && column.column_type.is_json() => Ok(Some(json.into())),
                     json if json.starts_with('[')
-                        && matches!(column.column_type, ColumnType::Array(_)) =>
+                        && let ColumnType::Array(element) = column.column_type =>
                     {
-                        format_array(json).map(|text| Some(text.into()))
+                        format_array(json, element.to_column_type(), options)
+                            .map(|text| Some(text.into()))
                     }
                     json if json.starts_with(['[', '{'])
                         && column.column_type == ColumnType::Bytea =>
@@ -115,9 +118,10 @@ impl JsonLinesFile {
                     }
                     json => unquote_json(json),
                 };
-                text.and_then(|text| builder.append_text(text.as_deref())).map_err(|error| {
-                    add_location(error, format_args!("column \"{}\"", column.name))
-                })?;
+                text.and_then(|text| {
+                    builder.append_text_with_options(text.as_deref(), value_options)
+                })
+                .map_err(|error| add_location(error, format_args!("column \"{}\"", column.name)))?;
             }
             Ok(())
         })?;
@@ -145,10 +149,19 @@ fn visit_objects(
     Ok(())
 }
 
-/// Returns the array `json` in the notation of PostgreSQL.
-fn format_array(json: &str) -> SqlResult<String> {
-    let elements = list_json_elements(json)?.into_iter().map(unquote_json);
-    let elements = elements.map_ok(|element| quote_element(element.as_deref()));
+/// Returns the array `json` in the notation of PostgreSQL. Its strings have the notation of `options`.
+fn format_array(
+    json: &str,
+    element_type: ColumnType,
+    options: &FormatOptions,
+) -> SqlResult<String> {
+    let format_element = |element: &str| match unquote_json(element)? {
+        Some(text) if element.starts_with('"') => {
+            Ok(quote_element(Some(&standardize_text(element_type, &text, options)?)))
+        }
+        text => Ok(quote_element(text.as_deref())),
+    };
+    let elements = list_json_elements(json)?.into_iter().map(format_element);
     elements.process_results(|mut elements| format!("{{{}}}", elements.join(",")))
 }
 

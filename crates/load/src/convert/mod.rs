@@ -17,6 +17,7 @@ use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 pub use self::array::{RowError, check_convertible, convert_array};
+pub use self::notation::standardize_text;
 pub use self::temporal::set_time_zone;
 use crate::FormatOptions;
 use crate::table::TableColumn;
@@ -49,6 +50,15 @@ impl<'a> ColumnBuilder<'a> {
 
     /// Appends the value of `text`, or NULL.
     pub fn append_text(&mut self, text: Option<&str>) -> SqlResult<()> {
+        self.append_text_with_options(text, self.options)
+    }
+
+    /// Like [`Self::append_text`], for a `text` in the notation of `options`.
+    pub fn append_text_with_options(
+        &mut self,
+        text: Option<&str>,
+        options: &FormatOptions,
+    ) -> SqlResult<()> {
         let column_type = self.column.column_type;
         match (&mut self.values, text) {
             (_, None) if !self.column.is_nullable => return Err(build_null_error()),
@@ -61,7 +71,7 @@ impl<'a> ColumnBuilder<'a> {
             }
             (Values::Parsed(values), None) => values.push(Value::Null),
             (Values::Parsed(values), Some(text)) => {
-                values.push(parse_value(column_type, text, self.options)?)
+                values.push(parse_value(column_type, text, options)?)
             }
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Reading Parquet files, in ranges of rows that can be decoded in parallel.
 
 mod integrity;
+mod range_index;
 mod raw_types;
 mod time_zones;
 
@@ -58,6 +59,8 @@ impl ParquetFile {
         let names: Vec<String> = fields.iter().map(|field| field.name().clone()).collect();
         check_field_names(&names, &options.ignored_columns)?;
         let mapping = table.map_fields(&names, &options.ignored_columns)?;
+        let file_metadata = metadata.metadata().file_metadata();
+        range_index::refuse_range_index(file_metadata, table, &mapping, &options.ignored_columns)?;
         for (index, column) in &mapping.fields {
             check_convertible(fields[*index].data_type(), column)?;
             raw_types::refuse_int96_elements(&metadata, *index)?;
