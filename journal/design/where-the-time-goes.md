@@ -132,3 +132,8 @@ The next steps are to age the labels on a local cluster of 39 or more nodes and 
 - **The first execution is at 30 times its limit.** Its tail is 58% of its time, and is the host's slowest machines. A repeated task on a cold standby cannot overtake them.
 - **A repeated query waits for its slowest task,** at 12 times its limit. [Thirty machines](speed-on-thirty-machines.md) show that the early hedges do not remove machines that are always slow.
 - The dashboard mix, 1,000 queries a second and a restart with saved partial aggregates were not run on separate machines.
+
+## Fourth run: after the fixes of the collapse
+
+The collapse grew with the square of the node count, and its fixes were found in the simulator and on local processes. Thirty machines did not collapse before them, so only the full size can show whether they suffice.
+This run repeats the third with the same workload, and asks whether the joins now succeed under writes, whether an overload ends with its cause, and whether the answers are exact.
