@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::id_generator::IdGenerator;
 use crate::message_memory::MessageMemory;
 use crate::plan::PlanCache;
-use crate::session::{FeedRounds, StatementMemory, TemporarySchemas, write_task_rows};
+use crate::session::{FeedRounds, Session, StatementMemory, TemporarySchemas, write_task_rows};
 use crate::system::{
     ConflictCursors, ConnectionRegistry, QueryHistory, RunningQueries, register_service,
 };
@@ -148,6 +148,7 @@ impl Node {
             slow_planning_permits: Semaphore::new(SLOW_PLANNING_THREAD_COUNT),
         });
         register_service(&node);
+        tokio::spawn(Session::withdraw_rejections_after_start(node.clone()));
         node
     }
 

@@ -39,12 +39,7 @@ def test_second_copy_restores_no_deleted_sale(start_cluster, start_store):
     assert list_sale_ids(majority) == []
 
 
-RESTART = pytest.param(
-    "restart", marks=pytest.mark.xfail(strict=True, reason="the applied entries are only in memory")
-)
-
-
-@pytest.mark.parametrize("order", ["applied_first", "rejected_first", RESTART])
+@pytest.mark.parametrize("order", ["applied_first", "rejected_first", "restart"])
 def test_transaction_is_not_both_applied_and_rejected(start_cluster, start_store, order):
     cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
     store.set_links()
@@ -67,6 +62,20 @@ def test_transaction_is_not_both_applied_and_rejected(start_cluster, start_store
     heal_partition(cluster, minority, majority)
     wait_for_rows(majority, REJECTIONS, [], 15 if order == "restart" else 120)
     assert list_sale_ids(majority, "payments") == [1]
+
+
+def test_restart_keeps_a_rejection_between_applied_transactions(start_cluster, start_store):
+    cluster, store, _, till = start_shop(start_cluster, start_store, memory_mib=256)
+    store.set_links()
+    for table in ("sales", "payments", "sales", "payments"):
+        till.execute(f"INSERT INTO {table} SELECT count(*), 17 FROM local.sales")
+    cluster.run_statements("REVOKE INSERT ON payments FROM store_17")
+    store.set_links(0)
+    wait_for_rows(cluster.connect(), "SELECT count(*) FROM system.store_rejections", [(2,)])
+    store.kill()
+    cluster.restart_nodes(0)
+    office = cluster.connect()
+    assert not poll_predicate(lambda: len(fetch_rows(office, REJECTIONS)) != 2, 5)
 
 
 @pytest.mark.xfail(strict=True, reason="the replay of a deletion has no condition on the owner")

@@ -27,9 +27,9 @@ use rumordb_types::{
 use super::commit_groups::{CommitGroup, group_entries};
 use super::definitions::{Quorum, reaches_majority};
 use super::publication::Publication;
-use super::receipts::BootProgress;
+use super::receipts::{BootProgress, encode_receipt_commits};
 use super::validation::{Rejection, TableWrites, ValidWrites, Validator, is_size_error};
-use super::withdrawal::AppliedEntries;
+use super::withdrawal::{AppliedEntries, SequenceRanges};
 use super::{collect_commits, get_store_table, parse_comparable_cut, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
@@ -442,7 +442,8 @@ impl Forwarder {
         let rejected = rejections.iter().filter(|rejection| !rejection.is_applied);
         let rejected: HashSet<_> = rejected.map(|rejection| rejection.sequence).collect();
         let sequences = group.entries.iter().map(|(sequence, _)| *sequence);
-        let applied_sequences = sequences.filter(|sequence| !rejected.contains(sequence)).collect();
+        let sequences = sequences.filter(|sequence| !rejected.contains(sequence));
+        let applied_sequences = self.applied_entries.list_entries(receipt.boot_id, sequences);
         let checked_tables: HashSet<_> =
             group.entries.iter().flat_map(|(_, transaction)| &transaction.checked_tables).collect();
         for (index, TableWrites { batches, mut operations }) in tables {
@@ -485,7 +486,12 @@ impl Forwarder {
             operations.push(Operation::Delete { key: self.build_receipt_key(&next) });
             (next.connection_id, next.write_count) = (rand::random(), 0);
         }
-        operations.push(self.build_receipt_operation(&receipts, &next, complete_until)?);
+        operations.push(self.build_receipt_operation(
+            &receipts,
+            &next,
+            &applied_sequences,
+            complete_until,
+        )?);
         self.buffer_operations("receipts", operations)?;
         next.write_count += 1;
         if !group.entries.is_empty() || !group.rejections.is_empty() {
@@ -493,7 +499,7 @@ impl Forwarder {
         }
         self.session.commit_implicit_transaction().await?;
         let commits = self.list_unreplicated_commits();
-        self.applied_entries.add_entries(next.boot_id, applied_sequences, &commits);
+        self.applied_entries.set_entries(next.boot_id, applied_sequences, &commits);
         (*receipt, self.complete_until) = (next, complete_until);
         Ok(())
     }
@@ -520,14 +526,15 @@ impl Forwarder {
         &self,
         table: &CatalogTable,
         receipt: &ReceiptRow,
+        applied_sequences: &SequenceRanges,
         complete_until: Option<i64>,
     ) -> SqlResult<Operation> {
         let key = self.build_receipt_key(receipt);
-        let commits = postcard::to_vec(&self.list_unreplicated_commits());
+        let commits = encode_receipt_commits(&self.list_unreplicated_commits(), applied_sequences)?;
         let values = [
             Value::Integer(receipt.progress.applied_sequence as i64),
             Value::Integer(receipt.progress.replicated_sequence as i64),
-            Value::Bytes(commits.map_err(|error| SqlError::internal(error.to_string()))?),
+            Value::Bytes(commits),
             complete_until.map_or(Value::Null, Value::Integer),
         ];
         if receipt.write_count == 0 {

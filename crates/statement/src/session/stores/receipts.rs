@@ -10,6 +10,7 @@ use itertools::Itertools;
 use rumordb_store::message::BootId;
 use rumordb_types::{Seals, SqlError, SqlResult, SqlState, Value, VersionVector};
 
+use super::withdrawal::SequenceRanges;
 use crate::session::Session;
 
 /// The progress of one boot of a store.
@@ -29,6 +30,22 @@ impl BootProgress {
         self.applied_sequence = self.applied_sequence.max(valid);
         self.replicated_sequence = self.replicated_sequence.max(receipt.replicated_sequence);
     }
+}
+
+/// Returns the column `unreplicated_commits`: `commits`, and the unreplicated entries that the connection has
+/// applied. An earlier release ignores those.
+pub(super) fn encode_receipt_commits(
+    commits: &VersionVector,
+    applied: &SequenceRanges,
+) -> SqlResult<Vec<u8>> {
+    postcard::to_vec(&(commits, applied)).map_err(|error| SqlError::internal(error.to_string()))
+}
+
+/// Reverses [`encode_receipt_commits`].
+pub(super) fn decode_receipt_commits(bytes: &[u8]) -> SqlResult<(VersionVector, SequenceRanges)> {
+    let (commits, rest) = postcard::take_from_bytes(bytes)
+        .map_err(|error| SqlError::internal(format!("invalid receipt: {error}")))?;
+    Ok((commits, postcard::from_bytes(rest).unwrap_or_default()))
 }
 
 impl Session {
@@ -59,8 +76,7 @@ impl Session {
             else {
                 return Err(SqlError::internal("a receipt has other columns"));
             };
-            let commits = postcard::from_bytes(commits)
-                .map_err(|error| SqlError::internal(format!("invalid receipt: {error}")))?;
+            let (commits, _) = decode_receipt_commits(commits)?;
             let (applied_sequence, replicated_sequence) = (*applied as u64, *replicated as u64);
             let progress = stores.entry(*store_id as i32).or_default().entry(*boot_id).or_default();
             let receipt = BootProgress { applied_sequence, replicated_sequence };
