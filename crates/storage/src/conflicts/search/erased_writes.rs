@@ -268,6 +268,9 @@ impl UnseenWrites<'_> {
                 let mut hidden_losers = replays[index].state.hidden_writers.clone();
                 hidden_losers.retain(|_| found.kind == ConflictKind::ConcurrentDelete);
                 hidden_losers.extend(displaced.list_predecessors(&hidden_losers));
+                // An unseen write needs no exception, and a later deletion that has seen it erases it.
+                let (state, deleting) = (&replays[index].state, &operation.provenance.commit);
+                hidden_losers.retain(|&writer| state.has_seen_commit(deleting, writer));
                 let Some(mut conflict) = search.build_conflict(&batch.keys[index], id, found)
                 else {
                     continue;
