@@ -145,21 +145,25 @@ impl Run {
 
 impl CommitSummary {
     pub fn is_covered_by(&self, vector: &VersionVector) -> bool {
-        self.sequences.iter().all(|(origin, range)| *range.end() <= vector.get_sequence(*origin))
+        let mut read_sequence = vector.create_sequence_reader();
+        self.sequences.iter().all(|(origin, range)| *range.end() <= read_sequence(*origin))
     }
 
     /// Returns whether `vector` holds at least one of the commits.
     pub fn intersects(&self, vector: &VersionVector) -> bool {
-        self.sequences.iter().any(|(origin, range)| *range.start() <= vector.get_sequence(*origin))
+        let mut read_sequence = vector.create_sequence_reader();
+        self.sequences.iter().any(|(origin, range)| *range.start() <= read_sequence(*origin))
     }
 
     /// Returns the share of the sequences that `outside` lacks, and `within` holds if it is given.
     fn estimate_share(&self, within: Option<&VersionVector>, outside: &VersionVector) -> f64 {
         let (mut selected_count, mut total_count) = (0.0, 0.0);
+        let mut read_within = within.map(VersionVector::create_sequence_reader);
+        let mut read_outside = outside.create_sequence_reader();
         for (origin, range) in &self.sequences {
             let (from, to) = (range.start().saturating_sub(1), *range.end());
-            let last = within.map_or(to, |vector| to.min(vector.get_sequence(*origin)));
-            selected_count += last.saturating_sub(from.max(outside.get_sequence(*origin))) as f64;
+            let last = read_within.as_mut().map_or(to, |read| to.min(read(*origin)));
+            selected_count += last.saturating_sub(from.max(read_outside(*origin))) as f64;
             total_count += to.saturating_sub(from) as f64;
         }
         selected_count / f64::max(total_count, 1.0)

@@ -76,9 +76,14 @@ impl RowCache {
             *self = Self { start_time: unix_microseconds, ..Self::default() };
         }
         let table = self.tables.get(source);
+        // The rows of one read share their cut, whose comparison passes over all origins.
+        let mut range_results = HashMap::new();
         let find_row = |request: &RowRequest| {
             let (_, row) = table?.get(request.key)?.iter().rfind(|(other_cut, _)| {
-                request.matches_cut(cut, other_cut) && is_in_range(other_cut)
+                request.matches_cut(cut, other_cut)
+                    && *range_results
+                        .entry(Arc::as_ptr(other_cut))
+                        .or_insert_with(|| is_in_range(other_cut))
             })?;
             Some(row.clone())
         };

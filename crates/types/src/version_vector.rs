@@ -19,6 +19,18 @@ impl VersionVector {
         self.find_entry(origin).map_or(0, |index| self.0[index].1)
     }
 
+    /// Returns a function that does what [`Self::get_sequence`] does for origins in ascending order. It makes
+    /// no search while those are the consecutive origins of this vector.
+    pub fn create_sequence_reader(&self) -> impl FnMut(OriginId) -> u64 {
+        let mut remaining = &self.0[..];
+        move |origin| {
+            if remaining.first().is_some_and(|entry| entry.0 < origin) {
+                remaining = &remaining[remaining.partition_point(|entry| entry.0 < origin)..];
+            }
+            take_first_sequence(&mut remaining, origin)
+        }
+    }
+
     /// Raises the entry of `origin` to `sequence`. A lower `sequence` changes nothing.
     pub fn advance_origin(&mut self, origin: OriginId, sequence: u64) {
         match self.find_entry(origin) {
@@ -40,26 +52,23 @@ impl VersionVector {
 
     /// Returns whether the set holds every commit of `other`.
     pub fn covers(&self, other: &Self) -> bool {
-        let mut remaining = &self.0[..];
-        other.iter().all(|(origin, sequence)| {
-            if remaining.first().is_some_and(|entry| entry.0 < origin) {
-                remaining = &remaining[remaining.partition_point(|entry| entry.0 < origin)..];
-            }
-            remaining
-                .split_off_first()
-                .is_some_and(|entry| entry.0 == origin && entry.1 >= sequence)
-        })
+        let mut read_sequence = self.create_sequence_reader();
+        other.iter().all(|(origin, sequence)| read_sequence(origin) >= sequence)
     }
 
     /// Adds the commits of `other`: the entry-wise maximum.
     pub fn join(&mut self, other: &Self) {
-        self.0 = self.pair_entries(other).map(|pair| pair.reduce(Ord::max)).collect();
+        if !self.combine_in_place(other, u64::max) {
+            self.0 = self.pair_entries(other).map(|pair| pair.reduce(Ord::max)).collect();
+        }
     }
 
     /// Keeps the commits that `other` holds too: the entry-wise minimum.
     pub fn meet(&mut self, other: &Self) {
-        let pairs = self.pair_entries(other).filter_map(EitherOrBoth::both);
-        self.0 = pairs.map(|(left, right)| left.min(right)).collect();
+        if !self.combine_in_place(other, u64::min) {
+            let pairs = self.pair_entries(other).filter_map(EitherOrBoth::both);
+            self.0 = pairs.map(|(left, right)| left.min(right)).collect();
+        }
     }
 
     /// Iterates over `(origin, sequence)` in origin order.
@@ -100,6 +109,23 @@ impl VersionVector {
         }
         entries.extend_from_slice(old);
         changes.is_sorted_by(|left, right| left.0 < right.0).then_some(Self(entries))
+    }
+
+    /// Applies the idempotent `combine_sequences` to the leading entries with equal origins, and returns whether
+    /// those are all entries of both vectors. That is the usual case, and needs no allocation.
+    fn combine_in_place(
+        &mut self,
+        other: &Self,
+        combine_sequences: impl Fn(u64, u64) -> u64,
+    ) -> bool {
+        self.0.len() == other.0.len()
+            && self.0.iter_mut().zip(&other.0).all(|(own, other)| {
+                let has_same_origin = own.0 == other.0;
+                if has_same_origin {
+                    own.1 = combine_sequences(own.1, other.1);
+                }
+                has_same_origin
+            })
     }
 
     fn find_entry(&self, origin: OriginId) -> Result<usize, usize> {
@@ -184,6 +210,10 @@ mod tests {
                 prop_assert_eq!(met.get_sequence(origin), sequences[0].min(sequences[1]));
             }
             prop_assert_eq!(left.covers(&right), joined == left);
+            let mut read_sequence = left.create_sequence_reader();
+            for (origin, _) in right.iter() {
+                prop_assert_eq!(read_sequence(origin), left.get_sequence(origin));
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What every part of the state machine shares: the time, the peers, randomness and the outputs.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(super) struct Context {
     pub followers: Followers,
     pub mirror_placement: MirrorPlacement,
     pub mirror_reporter: MirrorReporter,
+    /// How long each node last took to tell this mirror that it pushes an origin, and until when that counts.
+    pub origin_reply_delays: BTreeMap<NodeId, (Duration, Duration)>,
     pub proxies: Proxies,
     pub grid: Grid,
     pub client_routes: ClientRoutes,
@@ -77,6 +79,7 @@ impl Context {
             followers: Followers::default(),
             mirror_placement: options.mirror_placement,
             mirror_reporter: MirrorReporter::default(),
+            origin_reply_delays: BTreeMap::new(),
             proxies: Proxies::default(),
             grid: Grid::new(node, &topology),
             client_routes: ClientRoutes::new(node, &topology, options.min_routed_node_count),

@@ -268,12 +268,14 @@ impl Round {
                 let mut ranges = held.get(&end.origin).into_iter().flat_map(|held| &held.ranges);
                 !ranges.any(|&(from, to)| from <= published && end.sequence <= to)
             });
-            if lacks_commits
-                || owner != end.origin.get_node()
-                || !context.peers.is_responsive(owner)
+            let is_absent =
+                lacks_commits || owner != end.origin.get_node() || context.peers.is_down(owner);
+            if is_absent
+                || !(context.peers.is_responsive(owner) || self.replies.contains_key(&owner))
             {
                 nodes.extend(context.list_usual_mirrors(end.origin.get_node()));
-                needs_broadcast = true;
+                // An owner that is only late still pushes its origin, so no other node can answer for it.
+                needs_broadcast |= is_absent || exponent == MAX_BACKOFF_EXPONENT;
             }
         }
         self.broadcast_queue_time =

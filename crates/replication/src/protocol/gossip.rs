@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
 
@@ -287,7 +288,7 @@ impl Gossiper {
         }
         let due_fingers = self.delayed_fingers.extract_if(.., |_, time| context.is_due(*time));
         receivers.extend(due_fingers.map(|(node, _)| node));
-        for node in receivers {
+        for node in receivers.into_iter().unique() {
             self.send_state(context, node);
         }
         self.advance_exchanges(context);

@@ -274,6 +274,11 @@ pub struct Push {
 }
 
 impl Push {
+    /// Returns the origin of its deltas.
+    pub fn get_origin(&self) -> OriginId {
+        self.range.origin
+    }
+
     /// Returns the bytes of its deltas.
     pub(super) fn get_size(&self) -> usize {
         self.range.payload.as_ref().map_or(0, CompressedDeltas::get_size)

@@ -59,6 +59,8 @@ mod mirrors;
 mod node_set;
 mod origin_publisher;
 mod origins;
+#[cfg(test)]
+mod overload_tests;
 mod partial_frontiers;
 mod peers;
 mod progress;

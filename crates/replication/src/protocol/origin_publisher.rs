@@ -22,6 +22,8 @@ use crate::worker::{BuiltDeltas, DeltaRequest, Destination};
 const ORIGIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Late replies lengthen that timeout up to this.
 const MAX_ORIGIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time for which the delay of a node's reply applies to the requests about all its origins.
+const REPLY_DELAY_LIFETIME: Duration = Duration::from_secs(10);
 const FRONTIER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The time that a slow link takes for each byte of a reply to a demand.
 const REPLY_BYTE_DURATION: Duration = Duration::from_micros(10);
@@ -36,9 +38,8 @@ pub(super) struct OriginPublisher {
     request_time: Duration,
     /// When a mirror takes over, unless the origin's node answers.
     takeover_time: Option<Duration>,
-    /// When the oldest unanswered request was sent, and how long the last reply took.
+    /// When the oldest unanswered request was sent.
     unanswered_request_time: Option<Duration>,
-    reply_delay: Duration,
     /// The sequence that each replica has demanded commits after.
     demands: BTreeMap<(SetId, NodeId, Lane), u64>,
     /// The last reply to each replica in another region.
@@ -99,7 +100,6 @@ impl OriginPublisher {
             request_time: context.now + compute_stall_timeout(context),
             takeover_time: None,
             unanswered_request_time: None,
-            reply_delay: Duration::ZERO,
             demands: BTreeMap::new(),
             demand_replies: BTreeMap::new(),
             is_building: false,
@@ -134,9 +134,10 @@ impl OriginPublisher {
     }
 
     /// A late reply also ends a takeover. Otherwise every mirror would push every origin of an overloaded node.
-    pub fn handle_origin_reply(&mut self, context: &Context, is_pushing: bool) {
+    pub fn handle_origin_reply(&mut self, context: &mut Context, is_pushing: bool) {
         if let Some(request_time) = self.unanswered_request_time.take() {
-            self.reply_delay = context.now - request_time;
+            let delay = (context.now - request_time, context.now + REPLY_DELAY_LIFETIME);
+            context.origin_reply_delays.insert(self.origin.get_node(), delay);
             self.takeover_time = (!is_pushing).then_some(context.now);
             self.pusher.take_if(|_| is_pushing);
         }
@@ -211,8 +212,11 @@ impl OriginPublisher {
         }
         if context.is_due(self.request_time) {
             self.request_time = context.start_aligned_timer(compute_stall_timeout(context));
-            let timeout =
-                (2 * self.reply_delay).clamp(ORIGIN_REQUEST_TIMEOUT, MAX_ORIGIN_REQUEST_TIMEOUT);
+            let delay = context.origin_reply_delays.get(&origin.get_node());
+            let delay = delay.filter(|(_, expiry_time)| context.now < *expiry_time);
+            let timeout = delay
+                .map_or(Duration::ZERO, |&(delay, _)| 2 * delay)
+                .clamp(ORIGIN_REQUEST_TIMEOUT, MAX_ORIGIN_REQUEST_TIMEOUT);
             self.takeover_time.get_or_insert(context.start_timer(timeout));
             self.unanswered_request_time.get_or_insert(context.now);
             let (node, to) = (context.topology.find_origin_owner(origin), self.held.get_end());

@@ -46,6 +46,8 @@ pub struct NetworkFaults {
 pub struct Traffic {
     pub message_count: u64,
     pub delta_message_count: u64,
+    /// The pushes of mirrors and routers, which are not the nodes of their origins.
+    pub indirect_push_count: u64,
     pub confirmation_message_count: u64,
     /// The messages about clients without a token, and their bytes.
     pub client_message_count: u64,
@@ -131,6 +133,10 @@ impl Cluster {
         if !is_refused {
             self.traffic.confirmation_message_count +=
                 u64::from(matches!(message, Message::Confirmation(_)));
+            if let Message::Pushes(pushes) = message {
+                let indirect = pushes.iter().filter(|push| push.get_origin().get_node() != sender);
+                self.traffic.indirect_push_count += indirect.count() as u64;
+            }
             let bytes = message.encode();
             if matches!(message, Message::Client(_) | Message::RoutedClientMessages(_)) {
                 self.traffic.client_message_count += 1;

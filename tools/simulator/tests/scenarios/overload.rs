@@ -5,6 +5,7 @@ use std::time::Duration;
 use rumordb_replication::protocol::{Request, RequestId, Response};
 use rumordb_replication::{CommitRequest, PreparedCommit, WriteOrder};
 use rumordb_simulator::cluster::{Cluster, Traffic};
+use rumordb_simulator::history::BASKET;
 use rumordb_types::{ClientId, NodeId, VersionVector};
 
 use crate::support::{MILLISECOND, SECOND, start_cluster, wait_until_visible};
@@ -104,6 +105,23 @@ fn late_messages_hide_no_commit_and_cause_bounded_traffic() {
     assert!(load.deferred_count > 0);
     load.wait_until_all_visible(40 * SECOND);
     assert!(late.message_count < 2 * 1000 * u64::from(NODE_COUNT), "{late:?}");
+}
+
+/// The mirrors' requests to the origins' nodes have a timeout of 500 ms.
+#[test]
+fn mirrors_leave_the_pushes_to_a_node_whose_replies_are_late() {
+    let (mut cluster, mut history) = start_cluster(12, REGION_COUNT);
+    let (nodes, interval) = (cluster.list_nodes(), COMMIT_INTERVAL);
+    history.run_writes(&mut cluster, &nodes, BASKET, (interval, SECOND));
+    cluster.faults.message_delay = 600 * MILLISECOND;
+    history.run_writes(&mut cluster, &nodes, BASKET, (interval, 10 * SECOND));
+    cluster.traffic = Traffic::default();
+    history.run_writes(&mut cluster, &nodes, BASKET, (interval, 10 * SECOND));
+    // A node that has just become a mirror knows no delay yet.
+    let push_count = cluster.traffic.indirect_push_count;
+    assert!(push_count < 50, "{push_count} pushes of mirrors");
+    cluster.remove_faults();
+    history.check_convergence(&mut cluster);
 }
 
 #[test]

@@ -23,6 +23,7 @@ use rumordb_types::{
     ColumnType, HashRange, Layout, NodeId, PartitionId, SqlError, SqlResult, SqlState, TableSchema,
     Value, VersionVector,
 };
+use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -282,6 +283,25 @@ impl RequestSender<'_> {
         }
         R::decode_reply(&response, self.executor, self.request)
     }
+}
+
+/// Makes `answer_request` handle the calls of `service`, until `executor` is dropped.
+pub(super) fn register_service<R: Serialize, F: Future<Output = SqlResult<R>> + Send + 'static>(
+    executor: &Arc<Executor>,
+    service: ServiceId,
+    answer_request: fn(Arc<Executor>, Bytes) -> F,
+) {
+    let weak_executor = Arc::downgrade(executor);
+    executor.get_network().register_handler(service, move |_, request: Bytes| {
+        let answer = weak_executor.upgrade().map(|executor| answer_request(executor, request));
+        async move {
+            let response = match answer {
+                Some(answer) => answer.await,
+                None => Err(build_unavailable_error("the node is shutting down")),
+            };
+            encode_message(&response).unwrap_or_default()
+        }
+    });
 }
 
 /// Returns whether a region of `layout` has too many owners for each node to ask them for changes.

@@ -45,3 +45,21 @@ impl HedgeBackoff {
         *factor = (*factor * multiplier).clamp(1.0, MAX_FACTOR);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DELAY: Duration = Duration::from_millis(80);
+
+    #[test]
+    fn delay_grows_only_while_the_first_candidate_wins_against_its_hedge() {
+        let backoff = HedgeBackoff::default();
+        (0..10).for_each(|_| backoff.record_response(1, true));
+        assert_eq!(backoff.scale_delay(DELAY), DELAY);
+        (0..10).for_each(|_| backoff.record_response(0, true));
+        assert_eq!(backoff.scale_delay(DELAY), DELAY.mul_f64(MAX_FACTOR));
+        (0..20).for_each(|_| backoff.record_response(0, false));
+        assert_eq!(backoff.scale_delay(DELAY), DELAY);
+    }
+}

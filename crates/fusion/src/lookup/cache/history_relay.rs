@@ -17,11 +17,12 @@ use rumordb_types::{Cut, SqlResult};
 use tokio::time::{Instant, sleep_until};
 
 use super::gather::{
-    OwnerResponse, RequestSender, RowCaller, build_unavailable_error, read_partitions, uses_relays,
+    OwnerResponse, RequestSender, RowCaller, build_unavailable_error, read_partitions,
+    register_service, uses_relays,
 };
 use super::history_protocol::{EncodedHistories, HistoryResponse};
 use super::protocol::{EncodedRequest, Role, RowRequest};
-use crate::wire::{build_protocol_error, decode_message, encode_message};
+use crate::wire::{build_protocol_error, decode_message};
 
 /// A region of more nodes has groups.
 const MAX_UNGROUPED_NODE_COUNT: usize = 12;
@@ -123,17 +124,7 @@ impl Relays {
 }
 
 pub(super) fn start_history_service(executor: &Arc<Executor>) {
-    let weak_executor = Arc::downgrade(executor);
-    executor.get_network().register_handler(HistoryResponse::SERVICE, move |_, request: Bytes| {
-        let executor = weak_executor.upgrade();
-        async move {
-            let response = match executor {
-                Some(executor) => answer_request(executor, request).await,
-                None => Err(build_unavailable_error("the node is shutting down")),
-            };
-            encode_message(&response).unwrap_or_default()
-        }
-    });
+    register_service(executor, HistoryResponse::SERVICE, answer_request);
 }
 
 async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<EncodedHistories> {

@@ -19,12 +19,14 @@ use rumordb_types::{Cut, SqlResult};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::gather::{RequestSender, RowCaller, build_unavailable_error, read_partitions};
+use super::gather::{
+    RequestSender, RowCaller, build_unavailable_error, read_partitions, register_service,
+};
 use super::protocol::{
     EncodedRequest, EncodedResponse, ROW_SERVICE, Role, RowRequest, RowResponse,
 };
 use super::refresh::{REFRESH_INTERVAL, RecentCuts};
-use crate::wire::{build_protocol_error, decode_message, encode_message};
+use crate::wire::{build_protocol_error, decode_message};
 
 /// The time for which a batch of refreshes accepts more. The nodes got their last responses at one
 /// time, so their next requests arrive together.
@@ -54,17 +56,7 @@ struct RefreshRelay {
 }
 
 pub(super) fn start_row_service(executor: &Arc<Executor>) {
-    let weak_executor = Arc::downgrade(executor);
-    executor.get_network().register_handler(ROW_SERVICE, move |_, request: Bytes| {
-        let executor = weak_executor.upgrade();
-        async move {
-            let response = match executor {
-                Some(executor) => answer_request(executor, request).await,
-                None => Err(build_unavailable_error("the node is shutting down")),
-            };
-            encode_message(&response).unwrap_or_default()
-        }
-    });
+    register_service(executor, ROW_SERVICE, answer_request);
 }
 
 async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<EncodedResponse> {
