@@ -24,4 +24,7 @@ transaction then depended on commits with one reachable copy. An independent, mo
 - a session that only read old rows failed with `58R01` once that copy failed (`test_session_reads_old_rows_after_a_transaction_beside_regressed_commits`);
 - at a restarted node, [a transaction depended on a whole backlog](transaction-after-a-restart-while-reconciling.md).
 
+**A write that returns stored values.** A write without them is accepted unread. One with `RETURNING` of a stored value still reported 0 rows, which an application takes for a missing row. Such a statement needs a read,
+so no promise forbids an error. It now fails with `40001`, and the session's token gains the regressed commits, so that the next attempt finds the row (`test_write_that_returns_a_shown_row_succeeds_in_the_second_attempt`).
+
 **Tests.** Also `test_session_reads_after_writes_beside_commits_without_a_replica`. The case `second_statement` and `test_transaction_reads_and_updates_all_shown_rows` are expected failures.

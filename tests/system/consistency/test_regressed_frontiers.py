@@ -76,6 +76,19 @@ def test_update_in_a_transaction_finds_a_shown_row(start_cluster, is_first):
 
 
 @needs_nftables
+def test_write_that_returns_a_shown_row_succeeds_in_the_second_attempt(start_cluster):
+    """The first read of the first attempt fixes a cut without the row."""
+    with regress_frontier(start_cluster, 1) as cluster:
+        connection, results = connect_with_token(cluster, 0), []
+        for key in [100, 1, 1]:
+            connection.execute("BEGIN; SELECT count(*) FROM stores")
+            deletion = f"DELETE FROM orders WHERE id = {key} RETURNING state"
+            results.append(fetch_rows_or_sqlstate(connection, deletion))
+            connection.execute("COMMIT")
+        assert results == [[], "40001", [("new",)]]
+
+
+@needs_nftables
 @pytest.mark.parametrize("has_deletion", [True, False], ids=["absent_key", "control"])
 def test_session_reads_after_a_deletion_of_no_row(start_cluster, has_deletion):
     with regress_frontier(start_cluster, 2) as cluster:

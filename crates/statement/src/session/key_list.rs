@@ -45,8 +45,8 @@ impl Session {
         let is_determined =
             |column| AssignmentPlan::determines_column(plan.get_assignments(), schema, column);
         let is_required = !Returning::reads_only(plan.returning.as_ref(), is_determined);
-        let inclusion = self.include_regressed_rows(schema, keys, is_by_key && !is_required);
-        let mut regressed_keys = Box::pin(inclusion).await;
+        let inclusion = self.include_regressed_rows(schema, keys, (is_by_key, is_required));
+        let mut regressed_keys = Box::pin(inclusion).await?;
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         let (mut rows, mut unread_keys) = (Vec::new(), keys);
         for chunk in keys.chunks(KEYS_PER_READ) {

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rumordb_execution::Executor;
 use rumordb_replication::ReadPlan;
 use rumordb_transaction::KEYS_PER_READ;
-use rumordb_types::{NodeId, SqlResult, TableSchema};
+use rumordb_types::{NodeId, SqlError, SqlResult, SqlState, TableSchema};
 
 use super::Session;
 use crate::values::Row;
@@ -19,21 +19,24 @@ impl Session {
     /// Adds the regressed commits to the token, if they have a row of `keys` that the session would
     /// miss, and its replica is reachable. Other sessions stay independent of those commits.
     ///
-    /// A fixed cut cannot gain them. If the statement `may_write_unread_rows`, the result has the keys of such rows.
+    /// A fixed cut cannot gain them. If the statement `is_by_key`, the result then has the keys of such rows, or
+    /// it fails with SQLSTATE 40001 if their values are required.
     pub(super) async fn include_regressed_rows(
         &mut self,
         schema: &Arc<TableSchema>,
         keys: &[Row],
-        may_write_unread_rows: bool,
-    ) -> Vec<Row> {
+        (is_by_key, is_required): (bool, bool),
+    ) -> SqlResult<Vec<Row>> {
         let replication = &self.node.replication;
-        let Some(mut cut) = replication.get_view().regressed_cut.clone() else { return Vec::new() };
+        let Some(mut cut) = replication.get_view().regressed_cut.clone() else {
+            return Ok(Vec::new());
+        };
         let plan = match &self.transaction.cut {
             Some(fixed_cut) => self.build_fixed_read_plan(fixed_cut),
             None => replication.choose_lookup_cut(&self.token),
         };
         if plan.cut.vector.covers(&cut.vector) {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         cut.join(&plan.cut);
         let newer_plan = replication.choose_lookup_cut(&cut);
@@ -41,27 +44,36 @@ impl Session {
         let mut regressed_keys = Vec::new();
         for chunk in keys.chunks(KEYS_PER_READ) {
             let Ok(missing_keys) = list_missing_keys(executor, schema, chunk, &plan).await else {
-                return Vec::new();
+                return Ok(Vec::new());
             };
             match list_missing_keys(executor, schema, &missing_keys, &newer_plan).await {
                 Ok(absent_keys) if absent_keys.len() == missing_keys.len() => {}
                 Ok(_) if self.transaction.cut.is_none() => {
                     self.catalog_sync.is_due |= self.join_token(&newer_plan.cut);
-                    return Vec::new();
+                    return Ok(Vec::new());
                 }
-                Ok(absent_keys) if may_write_unread_rows => {
+                Ok(absent_keys) if is_by_key => {
                     let absent_keys: HashSet<_> = absent_keys.into_iter().collect();
                     regressed_keys
                         .extend(missing_keys.into_iter().filter(|key| !absent_keys.contains(key)));
                 }
-                _ => return Vec::new(),
+                _ => return Ok(Vec::new()),
             }
         }
         if !regressed_keys.is_empty() {
-            self.join_token(&newer_plan.cut);
+            self.catalog_sync.is_due |= self.join_token(&newer_plan.cut) && is_required;
+            if is_required {
+                let message = format!(
+                    "could not serialize access to table \"{}\": this node has shown a row that the cut of \
+                     the transaction lacks, because replicas have failed since",
+                    schema.name
+                );
+                return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                    .with_hint("Repeat the transaction on this connection."));
+            }
         }
         self.snapshot.has_checked_regressed_rows = true;
-        regressed_keys
+        Ok(regressed_keys)
     }
 
     /// Returns the nodes with rows that the client may know, and that the transaction's cut lacks.
