@@ -8,6 +8,7 @@
 //! The crate performs no I/O and reads no clock. Its caller supplies a [`MonotonicClock`], a
 //! [`RowReader`] and a [`MemoryPool`], so the simulator runs the same code as a node.
 
+mod client_commits;
 mod ddl_history;
 mod memory;
 mod read_set;
@@ -17,6 +18,7 @@ mod transaction;
 mod validator;
 mod write_set;
 
+pub use client_commits::ClientCommits;
 pub use ddl_history::DdlHistory;
 pub use memory::{EXEMPT_BYTES, MemoryPool, PoolShare, Reservation, RowReservation};
 pub use read_set::{

@@ -9,7 +9,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use ring::hmac;
 use rumordb_catalog::TableChanges;
 use rumordb_replication::CompactCut;
-use rumordb_types::{SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{SqlError, SqlResult, SqlState};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// Version 1 has the same encoding, with fewer kinds of catalog entries.
 const FORMAT_VERSION: u8 = 2;
@@ -25,13 +27,13 @@ pub fn encode_token_with_suffix(
     key: &[u8; 32],
     cut: &CompactCut,
     changes: &TableChanges,
-    suffix: &VersionVector,
+    suffix: &impl Serialize,
 ) -> SqlResult<String> {
     sign_payload(key, postcard::to_vec(&(FORMAT_VERSION, cut, changes, suffix)))
 }
 
 /// Returns the suffix of the token `text`, if that is valid and has one.
-pub fn decode_token_suffix(key: &[u8; 32], text: &str) -> Option<VersionVector> {
+pub fn decode_token_suffix<T: DeserializeOwned>(key: &[u8; 32], text: &str) -> Option<T> {
     let fields =
         postcard::from_bytes::<(u8, CompactCut, TableChanges, _)>(&verify_payload(key, text)?);
     Some(fields.ok()?.3)

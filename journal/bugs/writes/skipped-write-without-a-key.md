@@ -12,6 +12,14 @@ both. A skipped write is stored with its key, and this statement names none.
 against `QueryAvailability`. Listing it unconditionally would add a conflict for each of them during any outage. An exact listing needs a stored
 predicate that the replay evaluates on each late row, which is a new kind of operation.
 
+A third design was worked out and not built. The statement's node keeps its plan, runs it again once the silent nodes answer, and commits a skipped write for each key that it then finds. It needs no new operation, but:
+
+- The plan is only in memory, so a restart or a long outage loses it.
+- It cannot be restricted to the client's own rows. A stored commit has no client id, and a node forgets a client's last writes once every node has them, which can precede the second run.
+- Without that restriction it lists the matching rows of every client in a cut-off region, and those that a restarted node takes before the second run.
+
+An exact listing therefore needs both the predicate and the client id in stored commits.
+
 **Cost.** None. A session token avoids the case.
 
 **Test.** `test_skipped_update_without_a_key_applies_or_is_listed` is expected to fail.

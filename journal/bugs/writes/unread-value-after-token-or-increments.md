@@ -6,8 +6,15 @@
 
 **Cause.** A token covers its whole origin, and counted as given. The replay keeps two writers of a value for each origin, so the second increment displaced the first client's commit.
 
-**Fix.** Only the entries that advance the session's token count as given. An unread increment names the session's previous write as a repeated increment, and so replaces that writer, for up to 64 values in a commit.
+**Fix.** An unread increment names the session's previous write as a repeated increment, and so replaces that writer, for up to 64 values in a commit.
 
-**Open.** A token that moves to another connection still hides the value, because it does not say which commits of its origin the client has made.
+The first fix for tokens counted only the entries that advance the session's token. A token that moved to another connection still hid the value, because its cut does not say which commits the client has made.
+A token now has a suffix with the client's last 8 runs of consecutive commits that are not replicated yet, and its cut counts for nothing. A run that directly follows the replicated commits extends the cut of an unread write.
+Of the other runs, the write names the last 8 commits as seen. It names none with an increment, because two increments on two connections displace the other client's commit from the writers.
 
-**Tests.** `writes/test_unread_pool_writes.py`, with an expected failure for the open case.
+**Cost.** A token is up to about 20 characters longer for each such run, of which there is usually none or one. Earlier releases ignore the suffix, and their tokens name no commit. A client that changes its connection at a busy
+cut-off node can conflict with its own increments and older values.
+
+**Not changed.** Connections without a token share an identity, but can be different tills, so their unread overwrites of each other stay listed.
+
+**Tests.** `writes/test_unread_pool_writes.py`.

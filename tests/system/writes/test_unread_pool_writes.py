@@ -50,9 +50,7 @@ def test_pool_deletes_its_own_rows_without_a_conflict(start_cluster, connection_
 @pytest.mark.parametrize(
     "token_receiver",
     [
-        mark_failure(
-            "other", "other_connection", "A token covers all earlier commits of its origin."
-        ),
+        pytest.param("other", id="other_connection"),
         pytest.param("same", id="own_token"),
         pytest.param(None, id="control"),
     ],
@@ -87,3 +85,39 @@ def test_unread_value_is_listed_after_own_increments(start_cluster, increment_co
         second.execute(f"UPDATE items SET price = {value} WHERE {CONDITION}")
     heal_cluster(cluster, first, second)
     assert list_lost_prices(observer) == [6 + increment_count] * KEY_COUNT
+
+
+@pytest.mark.parametrize("has_other_commits", [True, False], ids=["interleaved", "consecutive"])
+def test_client_overwrites_its_own_unread_values_on_connections_with_its_token(
+    start_cluster, has_other_commits
+):
+    cluster, observer = start_with_cut_off_node(start_cluster)
+    other, *pool = [connect_with_token(cluster, 0) for _ in range(7)]
+    statements = [
+        INSERT,
+        "INSERT INTO sales VALUES (100)",
+        f"UPDATE items SET price = 7 WHERE {CONDITION}",
+        f"UPDATE items SET price = price + 1 WHERE {CONDITION}",
+        f"UPDATE items SET price = 9 WHERE {CONDITION}",
+        f"DELETE FROM items WHERE {CONDITION}",
+    ]
+    for index, (connection, statement) in enumerate(zip(pool, statements, strict=True)):
+        if has_other_commits and "price + 1" in statement:
+            statement = "SELECT 1"
+        elif has_other_commits:
+            other.execute(f"INSERT INTO sales VALUES ({index})")
+        pass_token(pool[max(index - 1, 0)], connection)
+        connection.execute(statement)
+    heal_cluster(cluster, other, *pool)
+    assert fetch_lost_values(observer) == []
+
+
+def test_increments_on_two_connections_hide_no_unread_value(start_cluster):
+    cluster, observer = start_with_cut_off_node(start_cluster)
+    other, *pool = [connect_with_token(cluster, 0) for _ in range(4)]
+    other.execute(INSERT)
+    for index, value in enumerate(["price + 1", "price + 1", "100"]):
+        pass_token(pool[max(index - 1, 0)], pool[index])
+        pool[index].execute(f"UPDATE items SET price = {value} WHERE {CONDITION}")
+    heal_cluster(cluster, other, *pool)
+    assert list_lost_prices(observer) == [8] * KEY_COUNT

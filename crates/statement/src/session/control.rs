@@ -7,7 +7,9 @@ use std::time::Duration;
 use itertools::Itertools;
 use rumordb_replication::Replication;
 use rumordb_sql::ResultColumn;
-use rumordb_transaction::{decode_token, encode_token};
+use rumordb_transaction::{
+    decode_token, decode_token_suffix, encode_token, encode_token_with_suffix,
+};
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value, VersionVector};
 
 use super::changes::expand_issued_cut;
@@ -278,7 +280,8 @@ impl Session {
         if is_local && !self.token.vector.covers(&cut.vector) {
             self.read_set.clear_reads();
         }
-        self.read_set.record_given_token(&cut.vector, &self.token.vector);
+        let commits = decode_token_suffix(&self.node.token_key, text).unwrap_or_default();
+        self.read_set.record_given_token(&commits, is_local);
         self.separate_client(is_local);
         // The token carries all DDL that a node with a current disk may lack.
         self.catalog_sync.is_due |= self.join_token(&cut) && !self.node.replication.is_ready();
@@ -292,7 +295,12 @@ impl Session {
         let text = match name {
             SESSION_TOKEN => Some(self.read_with_ended_token(|session| {
                 let cut = session.node.replication.compact_cut(&session.token);
-                encode_token(&session.node.token_key, &cut, &session.list_token_changes())
+                let (key, changes) = (&session.node.token_key, session.list_token_changes());
+                let view = session.node.replication.get_view();
+                match session.read_set.list_client_commits(&view.replicated_commits) {
+                    commits if commits.is_empty() => encode_token(key, &cut, &changes),
+                    commits => encode_token_with_suffix(key, &cut, &changes, &commits),
+                }
             })?),
             LAST_COMMIT => self.read_set.get_last_commit().map(format_commit_id),
             LAST_CUT => self.last_cut.as_ref().map(format_vector),

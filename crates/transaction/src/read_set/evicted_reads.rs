@@ -40,7 +40,7 @@ impl EvictedReads {
         let read = self.0.entry(table).or_insert_with(|| MergedRead {
             selection: Selection {
                 table,
-                values: selection.values.merge_columns(&selection.values).into(),
+                values: selection.values.remove_certainty().into(),
                 ..selection.clone()
             },
             filter: key_hashes.map(|_| vec![0; WORD_COUNT]),

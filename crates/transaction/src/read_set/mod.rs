@@ -43,7 +43,7 @@ use self::own_writes::{PendingWrites, ValueSources};
 use self::returned_rows::ReturnedRows;
 use self::selections::Selections;
 use self::unread_rows::UnreadRows;
-use crate::{Row, RowReservation, Transaction};
+use crate::{ClientCommits, Row, RowReservation, Transaction};
 
 /// The rows that are in memory with all their columns at one time.
 pub const KEYS_PER_READ: usize = 16_384;
@@ -109,11 +109,15 @@ impl ReadSet {
         (self.selections, self.returned_rows) = Default::default();
     }
 
-    /// Records that the client has set a token with `commits`, while the session had `own_commits`.
-    pub fn record_given_token(&mut self, commits: &VersionVector, own_commits: &VersionVector) {
-        let added =
-            commits.iter().filter(|&(origin, last)| last > own_commits.get_sequence(origin));
-        self.unread_rows.given_commits.join(&added.collect());
+    /// Records that the client has set a token which names `commits` as its own. With `is_local`, that token starts
+    /// the transaction of another client of a pool.
+    pub fn record_given_token(&mut self, commits: &ClientCommits, is_local: bool) {
+        self.unread_rows.record_given_token(commits, is_local);
+    }
+
+    /// Returns the client's commits that its token must name, because `replicated` lacks them.
+    pub fn list_client_commits(&self, replicated: &VersionVector) -> ClientCommits {
+        self.unread_rows.client_commits.select_unreplicated(replicated)
     }
 
     /// Forgets all reads and the last commit, as for a new session.
@@ -185,7 +189,10 @@ impl ReadSet {
         self.advance_time();
         let (selections, writes, id) = (&mut self.selections, &transaction.writes, table.schema.id);
         let is_table_written = writes.list_mutations(id).next().is_some();
-        self.returned_rows.record_query(id, &access);
+        // The query shows the transaction's own value, which a rollback would discard.
+        if !transaction.returned_row_uses.has_overwrite_in(id, &access) {
+            self.returned_rows.record_query(id, &access);
+        }
         if !selections.is_statement_writing {
             selections.record_table(table);
         }
@@ -235,7 +242,6 @@ impl ReadSet {
             (selection_cut, sources) = Box::pin(check).await;
             self.advance_time();
         }
-        self.selections.add_deferred_queries();
         self.selections.reselection = None;
         if !reselected.values.is_empty() {
             let cut =
@@ -287,6 +293,7 @@ impl ReadSet {
         };
         self.advance_time();
         self.last_commit = Some(*id);
+        self.selections.add_deferred_queries();
         let time = self.selections.take_time();
         self.selections.writes.record_commit(pending_writes, *id, time);
         self.selections.add_reselection(*id);

@@ -166,7 +166,8 @@ impl WrittenRow {
             }
             Effect::UnreadComputation(column) => {
                 let value = self.update_derived_value(column);
-                value.steps = vec![(commit, Step::Unknown)];
+                // The selected value stays the expected one, so the comparison finds the difference.
+                value.add_step(commit, Step::Amount(0));
                 (value.last_increment, value.last_computation) = (None, None);
             }
             Effect::UnreadUpsert => _ = self.unread_upsert.get_or_insert(commit),

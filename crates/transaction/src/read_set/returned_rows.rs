@@ -104,6 +104,14 @@ impl ReturnedRowUses {
         !self.overwrites.is_empty()
     }
 
+    /// Returns whether a query of `table` with `access` may show one of the overwritten values.
+    pub fn has_overwrite_in(&self, table: TableId, access: &Access) -> bool {
+        self.overwrites.iter().any(|(_, Overwrite { schema, key, .. })| {
+            schema.id == table
+                && !matches!(access, Access::Lookup(key_hash, _) if *key_hash != hash_key(key))
+        })
+    }
+
     /// Forgets the statements after the first `mutation_count` mutations.
     pub fn truncate_mutations(&mut self, mutation_count: usize) {
         self.results.retain(|(index, ..)| *index < mutation_count);

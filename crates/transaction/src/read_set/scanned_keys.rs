@@ -56,6 +56,8 @@ pub struct ScannedKeys {
     checked_keys: Mutex<HashMap<u64, KeyCheck>>,
     /// Whether `checked_keys` has had no room for a key, so that no row is certainly in the result.
     has_overflow: AtomicBool,
+    /// Whether the earlier writes of its transaction may have been discarded.
+    is_rolled_back: AtomicBool,
 }
 
 struct ScanInput {
@@ -93,12 +95,13 @@ impl ScannedKeys {
             input: OnceLock::new(),
             checked_keys: Mutex::default(),
             has_overflow: AtomicBool::new(false),
+            is_rolled_back: AtomicBool::new(false),
         })
     }
 
     /// Returns a scan of the same columns that may have returned any row.
     pub(super) fn omit_keys(&self) -> Arc<Self> {
-        Self::new(self.values.merge_columns(&self.values), Vec::new(), None, true)
+        Self::new(self.values.remove_certainty(), Vec::new(), None, true)
     }
 
     /// Records that the scan reads `cut`, and the earlier `writes` of its transaction.
@@ -123,6 +126,11 @@ impl ScannedKeys {
             }
         }
         self.input.get_or_init(|| ScanInput { cut: cut.clone(), own_writes });
+    }
+
+    /// Records that the rows which its transaction had written may never have been stored.
+    pub(super) fn record_rollback(&self) {
+        self.is_rolled_back.store(true, Ordering::Relaxed);
     }
 
     /// Returns the cut at which [`Self::check_rows`] needs the stored rows, unless they would show nothing.
@@ -168,11 +176,14 @@ impl ScannedKeys {
             && self.may_contain_key(key_hash)
             && !self.checked_keys.lock().contains_key(&key_hash)
             && !self.has_overflow.load(Ordering::Relaxed)
+            && !(self.is_rolled_back.load(Ordering::Relaxed)
+                && self.input.get().is_none_or(|input| input.own_writes.contains_key(&key_hash)))
     }
 
     /// Returns whether the client has received all rows of the table, whose keys are not remembered.
     pub(super) fn has_returned_table(&self) -> bool {
         !self.may_omit_others
+            && !self.is_rolled_back.load(Ordering::Relaxed)
             && self.condition.is_none()
             && self.is_complete.get() == Some(&true)
             && self.hashes.lock().is_none()

@@ -96,6 +96,11 @@ impl SelectedValues {
         Self::new(self.schema.clone(), default_exposure, exposures.enumerate())
     }
 
+    /// Returns values that may have shown the same columns, and certainly none.
+    pub(super) fn remove_certainty(&self) -> Self {
+        self.merge_columns(self)
+    }
+
     /// Iterates over the columns of `other`, each with its exposure in `self` and that in `other`.
     fn pair_exposures(&self, other: &Self) -> impl Iterator<Item = (Exposure, Exposure)> {
         let is_same_schema = Arc::ptr_eq(&self.schema, &other.schema);

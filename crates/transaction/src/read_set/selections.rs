@@ -146,6 +146,8 @@ impl Selections {
     /// Records the start of a statement that writes to `target`, if it has one. With `has_writes` its transaction has written before.
     pub fn start_statement(&mut self, target: Option<WriteTarget>, has_writes: bool) {
         if !has_writes {
+            // A commit would have added them.
+            self.record_savepoint_rollback();
             self.add_deferred_queries();
             self.has_writing_scan = false;
             self.recomputed_tables.clear();
@@ -246,9 +248,21 @@ impl Selections {
         }
     }
 
-    /// Records that the transaction has discarded its last mutations.
+    /// Records that the transaction has discarded its last mutations. A query that has followed the write of a row may
+    /// have shown a discarded value instead of the stored one, and so replaces no earlier query of that row.
     pub fn record_savepoint_rollback(&mut self) {
         self.examined_mutation_counts.clear();
+        for (table, access, _) in &mut self.deferred_queries {
+            match access {
+                Access::Lookup(key_hash, values)
+                    if self.earlier_written_rows.contains(&(*table, *key_hash)) =>
+                {
+                    *values = values.remove_certainty().into();
+                }
+                Access::KeyedScan(keys) => keys.record_rollback(),
+                _ => {}
+            }
+        }
     }
 
     /// Makes the writes of `buffer` to `table` keep their sources, whatever queries follow.

@@ -2,7 +2,7 @@
 //!
 //! The token after a commit covers all earlier commits of its origin. While a node is cut off, those include
 //! other sessions' writes of rows that nobody can read. So an unread write has seen only the commits of its node
-//! that are replicated or were in a token that its client has set, and the session's own writes of that row.
+//! that are replicated or that its client has made, and the session's own writes of that row.
 
 use std::collections::HashMap;
 
@@ -14,6 +14,7 @@ use rumordb_types::{
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
 use super::operations::{Cell, get_assignments, identify_row, list_operations, overwrites_column};
+use crate::ClientCommits;
 
 /// An unread write of a further row conflicts with the session's own earlier write.
 const MAX_ROW_COUNT: usize = 2048;
@@ -24,8 +25,12 @@ const WRITERS_PER_COLUMN: usize = 2;
 
 #[derive(Default)]
 pub(super) struct UnreadRows {
-    /// The commits that tokens which the client has set have added to the session's token.
-    pub given_commits: VersionVector,
+    /// The commits that the tokens which the client has set name as its own.
+    given_commits: ClientCommits,
+    /// Those, and the session's commits since the client's last `SET LOCAL` of a token.
+    pub client_commits: ClientCommits,
+    /// Whether the running commit has an increment.
+    has_pending_increment: bool,
     /// The session's last writes of each value, at least until they are replicated.
     own_writers: HashMap<Cell, [Option<CommitId>; WRITERS_PER_COLUMN]>,
     /// The size of `own_writers` after the last removal of replicated commits.
@@ -35,6 +40,15 @@ pub(super) struct UnreadRows {
 }
 
 impl UnreadRows {
+    /// Records that the client has set a token with its `commits`. With `is_new_client`, it has made no earlier ones.
+    pub fn record_given_token(&mut self, commits: &ClientCommits, is_new_client: bool) {
+        if is_new_client {
+            (self.given_commits, self.client_commits) = Default::default();
+        }
+        self.given_commits.join_commits(commits);
+        self.client_commits.join_commits(commits);
+    }
+
     /// Adds the values that `mutations` overwrite in `unread_tables` to `earlier_reads`, if `seen` has commits of
     /// `node` that the session need not know.
     pub fn add_unread_values(
@@ -43,10 +57,12 @@ impl UnreadRows {
         (node, replicated, seen): (NodeId, &VersionVector, &VersionVector),
         earlier_reads: &mut EarlierReads,
     ) {
+        let mut known = replicated.clone();
+        self.client_commits.extend_cut(&mut known);
         let limit_sequence = |(origin, sequence): (OriginId, u64)| {
-            let known =
-                replicated.get_sequence(origin).max(self.given_commits.get_sequence(origin));
-            (origin, if origin.get_node() == node { sequence.min(known) } else { sequence })
+            let limit =
+                if origin.get_node() == node { known.get_sequence(origin) } else { sequence };
+            (origin, sequence.min(limit))
         };
         let cut: VersionVector = seen.iter().map(limit_sequence).collect();
         if cut.covers(seen) {
@@ -65,6 +81,8 @@ impl UnreadRows {
             })
         });
         earlier_reads.add_repeated_increments(increments);
+        let given_commits = self.given_commits.list_assignments(node);
+        let given_commits = &given_commits.filter(|&id| !cut.contains_commit(id)).collect_vec();
         let values = list_unread_operations().flat_map(|(schema, operation)| {
             let row = identify_row(schema, operation);
             // A column of the key stands for the existence of the row.
@@ -79,8 +97,8 @@ impl UnreadRows {
                 .flat_map(move |column| {
                     let cells = [None, Some(column)].into_iter();
                     let writers = cells.filter_map(move |cell| self.own_writers.get(&(row, cell)));
-                    let entries =
-                        writers.flatten().copied().filter(Option::is_some).pad_using(1, |_| None);
+                    let commits = writers.flatten().flatten().chain(given_commits).copied();
+                    let entries = commits.unique().map(Some).pad_using(1, |_| None);
                     entries.map(move |own_increment| ReadValue { row, column, own_increment })
                 })
         });
@@ -111,6 +129,9 @@ impl UnreadRows {
             self.pruned_count = self.own_writers.len();
         }
         self.pending_cells.clear();
+        self.has_pending_increment = list_operations(mutations)
+            .flat_map(|(_, operation)| get_assignments(operation))
+            .any(|assignment| assignment.action.is_increment());
         for (schema, operation) in list_operations(mutations).take(MAX_ROW_COUNT / 2) {
             let row = identify_row(schema, operation);
             let assignments = get_assignments(operation).iter();
@@ -123,6 +144,7 @@ impl UnreadRows {
 
     /// Records that the running commit has succeeded with `id`.
     pub fn finish_commit(&mut self, id: CommitId) {
+        self.client_commits.add_commit(id, self.has_pending_increment);
         for cell in std::mem::take(&mut self.pending_cells) {
             let writers = self.own_writers.entry(cell).or_default();
             if writers[0] != Some(id) {

@@ -1,0 +1,83 @@
+//! The latest commits that one client has made, on any of its connections.
+//!
+//! The cut of a session token covers all earlier commits of an origin. While a node is cut off, those include
+//! values of other clients that nobody can read. So a token also names the client's own commits.
+
+use rumordb_types::{CommitId, NodeId, OriginId, VersionVector};
+use serde::{Deserialize, Serialize};
+
+/// An unread write can conflict with its client's own value from an earlier run.
+const MAX_RUN_COUNT: usize = 8;
+
+/// Runs of consecutive commits, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClientCommits(Vec<CommitRun>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct CommitRun {
+    origin: OriginId,
+    first: u64,
+    last: u64,
+    /// The last sequence with an increment, or 0. Increments can displace another client's commit from the
+    /// writers of a value, so they count as seen only together with all earlier commits of their origin.
+    last_increment: u64,
+}
+
+impl ClientCommits {
+    /// Returns whether it names no commit.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add_commit(
+        &mut self,
+        CommitId { origin, sequence }: CommitId,
+        has_increment: bool,
+    ) {
+        let last_increment = if has_increment { sequence } else { 0 };
+        self.add_run(CommitRun { origin, first: sequence, last: sequence, last_increment });
+    }
+
+    pub(crate) fn join_commits(&mut self, other: &Self) {
+        other.0.iter().for_each(|&run| self.add_run(run));
+    }
+
+    /// Returns the runs with a commit that `replicated` lacks.
+    pub(crate) fn select_unreplicated(&self, replicated: &VersionVector) -> Self {
+        let runs = self.0.iter().filter(|run| run.last > replicated.get_sequence(run.origin));
+        Self(runs.copied().collect())
+    }
+
+    /// Adds the runs to `cut` that directly follow it.
+    pub(crate) fn extend_cut(&self, cut: &mut VersionVector) {
+        for run in &self.0 {
+            if cut.get_sequence(run.origin) + 1 >= run.first {
+                cut.advance_origin(run.origin, run.last);
+            }
+        }
+    }
+
+    /// Iterates over the last commits at `node` that have no increment, newest first.
+    pub(crate) fn list_assignments(&self, node: NodeId) -> impl Iterator<Item = CommitId> {
+        let runs = self.0.iter().rev().filter(move |run| run.origin.get_node() == node);
+        let commits = runs.flat_map(|&CommitRun { origin, first, last, last_increment }| {
+            let sequences = first.max(last_increment + 1)..=last;
+            sequences.rev().map(move |sequence| CommitId { origin, sequence })
+        });
+        commits.take(MAX_RUN_COUNT)
+    }
+
+    fn add_run(&mut self, mut run: CommitRun) {
+        let CommitRun { origin, first, last, .. } = run;
+        let is_adjacent = |other: &mut CommitRun| {
+            other.origin == origin && other.first <= last + 1 && first <= other.last + 1
+        };
+        for other in self.0.extract_if(.., is_adjacent) {
+            (run.first, run.last) = (run.first.min(other.first), run.last.max(other.last));
+            run.last_increment = run.last_increment.max(other.last_increment);
+        }
+        let later_run = self.0.iter().position(|other| other.origin == origin && other.last > last);
+        self.0.insert(later_run.unwrap_or(self.0.len()), run);
+        self.0.drain(..self.0.len().saturating_sub(MAX_RUN_COUNT));
+    }
+}
