@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rumordb_types::{CheckedOwners, ColumnId, CommitId, Stamp, StoreBoot, TableSchema, Value};
+use rumordb_types::{ColumnId, CommitId, OwnerColumns, Stamp, StoreBoot, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::hidden_writes::HiddenWrites;
@@ -142,8 +142,8 @@ impl KeyStamps {
     pub fn is_foreign_row(&self, commit: &CommitHeader, schema: &TableSchema, row: &Row) -> bool {
         self.get_current(commit.id).is_some_and(|CurrentStamp { stamp, .. }| {
             let Some(column) = stamp.store_column else {
-                let owners = commit.dependencies.rule.get_field::<CheckedOwners>();
-                return owners.is_some_and(|owners| owners.excludes_row(schema, row));
+                let owners = commit.dependencies.rule.get_field::<OwnerColumns>();
+                return owners.is_some_and(|owners| owners.excludes_row(stamp, schema, row));
             };
             let index = schema.find_column_by_id(column);
             index.is_some_and(|index| row[index] != Value::Integer(stamp.boot.store_id.into()))

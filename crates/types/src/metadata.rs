@@ -39,8 +39,8 @@ pub enum MetadataTag {
     ExclusiveTable = 80,
     /// The names and column ids that a restored table had in the cluster of its backup.
     FormerIdentity = 147,
-    /// The values that mark the rows which a store may update.
-    CheckedOwners = 148,
+    /// The columns that mark the rows which a store may update. 148 has held their values.
+    OwnerColumns = 149,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

@@ -3,12 +3,15 @@
 //! Two gateways can commit one transaction, if a network partition separates them or one is paused. So a
 //! gateway writes an [`Operation::Stamp`](crate::Operation::Stamp) before the transaction's operations on each key.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
 use crate::{ColumnId, MetadataField, MetadataTag, TableId, TableSchema, Value};
+
+/// No column has this id.
+const OWNER_ENTRY_ID: ColumnId = ColumnId(0);
 
 /// One process of one store. A restored disk reuses sequences, but no `boot_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,7 +41,8 @@ pub struct Stamp {
     /// If present, an update applies only to a row that has the store's id in this column.
     pub store_column: Option<ColumnId>,
     /// The columns of the key that an earlier transaction has overwritten, each with the sequence of the last
-    /// one, unless the store knew that to be replicated.
+    /// one, unless the store knew that to be replicated. The stored form cannot gain a field, so the entries of
+    /// [`Self::add_owner`] follow.
     pub pending_overwrites: Vec<(ColumnId, u64)>,
 }
 
@@ -51,33 +55,35 @@ impl MetadataField for ExclusiveTable {
     const TAG: MetadataTag = MetadataTag::ExclusiveTable;
 }
 
-/// The owners of the rows that a gateway has found to be its store's, for the tables without a
-/// [`Stamp::store_column`]. An update of the commit applies only to a row that has one of them.
-///
-/// Each entry has the columns that a filter compares with the store, and the hashes of their values.
+/// The columns that a filter compares with the store, for each table without a [`Stamp::store_column`]. Their
+/// values are the *owner* of a row. An update of the commit applies only to a row with an owner that its stamp names.
 #[derive(Default, Serialize, Deserialize)]
-pub struct CheckedOwners(pub BTreeMap<Vec<ColumnId>, BTreeSet<u64>>);
+pub struct OwnerColumns(pub BTreeSet<Vec<ColumnId>>);
 
-impl MetadataField for CheckedOwners {
-    const TAG: MetadataTag = MetadataTag::CheckedOwners;
+impl MetadataField for OwnerColumns {
+    const TAG: MetadataTag = MetadataTag::OwnerColumns;
 }
 
-impl CheckedOwners {
+impl OwnerColumns {
     /// Returns the hash of `columns` in `row`, unless `schema` lacks one of them.
     pub fn hash_owner(columns: &[ColumnId], schema: &TableSchema, row: &[Value]) -> Option<u64> {
         let values = columns.iter().map(|&id| row.get(schema.find_column_by_id(id)?));
         values.collect::<Option<Vec<_>>>().map(hash_key)
     }
 
-    /// Returns whether `row` of the table with `schema` has an owner that the gateway has not checked.
-    pub fn excludes_row(&self, schema: &TableSchema, row: &[Value]) -> bool {
-        self.0.iter().any(|(columns, hashes)| {
-            Self::hash_owner(columns, schema, row).is_some_and(|hash| !hashes.contains(&hash))
-        })
+    /// Returns whether `row` of the table with `schema` has an owner that `stamp` does not name.
+    pub fn excludes_row(&self, stamp: &Stamp, schema: &TableSchema, row: &[Value]) -> bool {
+        let mut hashes = self.0.iter().filter_map(|columns| Self::hash_owner(columns, schema, row));
+        hashes.any(|hash| !stamp.pending_overwrites.contains(&(OWNER_ENTRY_ID, hash)))
     }
 }
 
 impl Stamp {
+    /// Records that the gateway has found the owner with `hash` to be the store's: see [`OwnerColumns`].
+    pub fn add_owner(&mut self, hash: u64) {
+        self.pending_overwrites.push((OWNER_ENTRY_ID, hash));
+    }
+
     /// Returns whether the store has acknowledged the transaction with `sequence` of `boot` before this one.
     pub fn follows_transaction(&self, boot: StoreBoot, sequence: u64) -> bool {
         let mut boots =

@@ -14,7 +14,8 @@ Each batch reads the receipts, so that a late one has no effect.
 
 ## Why it is open
 
-Skipping the read would let late batches apply twice again. Replicated receipts would need a migration, and would send each store's receipts to all nodes.
+Skipping the read would let late batches apply twice again. Skipping it only if it fails helps until the store reconnects, which it does after 20 s without replication. A new connection would then have to resend
+blindly, and each second copy can [restore a deleted row](two-gateways-decide-one-transaction.md). The waiting sales are safe in the outbox, so that trade was rejected. Replicated receipts would need a migration, and would send each store's receipts to all nodes.
 
 ## Tests
 

@@ -11,6 +11,6 @@ Gateways write that field once all members have protocol 9.
 
 **Rejected.** Refusing such filters would have broken `zone = get_zone(current_store())` and left the stored ones open. The replay cannot evaluate SQL.
 
-**Cost.** About 9 bytes for each distinct owner in a commit. A concurrent change of such a column makes a false conflict. A commit with over 1,024 distinct owners of one table omits them.
+**Cost.** A concurrent change of such a column makes a false conflict. The owners have since [moved to the stamps](update-with-many-owners.md).
 
 **Test.** `test_store_cannot_update_the_row_of_another_store` in `stores/test_filter_enforcement.py`.

@@ -110,7 +110,6 @@ def test_sale_after_an_old_disk_is_not_visible_before_an_earlier_one(
     assert not poll_predicate(lambda: list_sale_ids(minority) == [2], 30)
 
 
-@pytest.mark.xfail(strict=True, reason="a commit records at most 1,024 owners of a table")
 def test_update_of_many_owners_does_not_reach_a_concurrent_row(start_cluster, start_store):
     publication = """CREATE PUBLICATION shop FOR TABLE items,
         sales WHERE (current_store() IN (store_id, quantity))"""

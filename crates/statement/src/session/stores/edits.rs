@@ -12,7 +12,7 @@ use rumordb_catalog::CatalogTable;
 use rumordb_store::transaction::{Write, WriteKind, WriteTarget, WrittenRow, parse_value};
 use rumordb_transaction::{RowReservation, apply_operation};
 use rumordb_types::{
-    Assignment, CheckedOwners, ColumnId, Operation, SqlError, SqlResult, SqlState, Stamp,
+    Assignment, ColumnId, Operation, OwnerColumns, SqlError, SqlResult, SqlState, Stamp,
     TableSchema, Value,
 };
 
@@ -198,13 +198,13 @@ impl TargetConverter {
 
 impl Validator {
     /// Checks that the filter of the table with `index` selects each row that `operations` edit, before and
-    /// after the edit. They follow `earlier_operations` of the same commit.
+    /// after the edit. They follow `earlier_operations` of the same commit. Adds the checked owners to their stamps.
     pub(super) async fn check_edited_rows(
         &self,
         session: &mut Session,
         index: usize,
         earlier_operations: &[Operation],
-        operations: &[Operation],
+        operations: &mut [Operation],
     ) -> SqlResult<()> {
         let (published, table) =
             (&self.publication.tables[index], &self.publication.sources[index]);
@@ -244,31 +244,46 @@ impl Validator {
             Some([old_row, row.clone()])
         };
         earlier_operations.iter().for_each(|operation| drop(apply_to_row(operation)));
-        let mut checked_rows = Vec::new();
-        for operation in operations {
-            let versions = apply_to_row(operation).filter(|_| is_edit(operation));
-            checked_rows.extend(versions.into_iter().flatten().flatten());
+        // Each checked row has the index in `operations` of its edit's stamp.
+        let (mut checked_rows, mut row_stamps, mut stamp_indices) =
+            (vec![], vec![], HashMap::new());
+        for (index, operation) in operations.iter().enumerate() {
+            if let Operation::Stamp { key, .. } = operation {
+                stamp_indices.insert(key, index);
+            } else if let Some(versions) = apply_to_row(operation).filter(|_| is_edit(operation)) {
+                checked_rows.extend(versions.into_iter().flatten());
+                row_stamps
+                    .resize(checked_rows.len(), stamp_indices[&extract_key(table, operation)]);
+            }
         }
         let columns = describe_columns(schema, &Vec::from_iter(0..schema.columns.len()));
         for rows in checked_rows.chunks(ROWS_PER_CHECK) {
             self.check_filter(session, index, &build_batch(&columns, rows)?).await?;
         }
-        if store_column.is_none() && node.replication.get_network().is_version_common(9) {
-            record_owners(&mut session.scope.store.checked_owners, schema, filter, &checked_rows);
+        if store_column.is_none()
+            && node.replication.get_network().is_version_common(9)
+            && let Some(columns) = find_owner_columns(schema, filter)
+        {
+            // A concurrent insert can give their keys to another store.
+            let hashes =
+                checked_rows.iter().map(|row| OwnerColumns::hash_owner(&columns, schema, row));
+            for (index, hash) in row_stamps.into_iter().zip(hashes).unique() {
+                if let (Operation::Stamp { stamp, .. }, Some(hash)) = (&mut operations[index], hash)
+                {
+                    Arc::make_mut(stamp).add_owner(hash);
+                }
+            }
+            session.scope.store.owner_columns.0.insert(columns);
         }
         Ok(())
     }
 }
 
-/// Adds the owners of `rows`, which `filter` selects. A concurrent insert can give their keys to another store.
-fn record_owners(owners: &mut CheckedOwners, schema: &TableSchema, filter: &Filter, rows: &[Row]) {
+/// Returns the columns that `filter` compares with the store, unless the primary key has all of them.
+fn find_owner_columns(schema: &TableSchema, filter: &Filter) -> Option<Vec<ColumnId>> {
     let indices = filter.owner_columns.iter().filter_map(|name| schema.find_column_by_name(name));
-    let indices = indices.collect_vec();
-    if indices.iter().any(|index| !schema.primary_key.contains(index)) {
-        let columns = indices.into_iter().map(|index| schema.columns[index].id).collect_vec();
-        let hashes = rows.iter().filter_map(|row| CheckedOwners::hash_owner(&columns, schema, row));
-        owners.0.entry(columns.clone()).or_default().extend(hashes);
-    }
+    (indices.clone().any(|index| !schema.primary_key.contains(&index)))
+        .then(|| indices.map(|index| schema.columns[index].id).collect())
 }
 
 fn is_edit(operation: &Operation) -> bool {

@@ -34,7 +34,7 @@ use rumordb_replication::{CommitRequest, ConfirmationRequest, ReadCut};
 use rumordb_store::CopySnapshot;
 use rumordb_store::message::{Request, Response, build_message_error};
 use rumordb_types::{
-    CheckedOwners, ColumnType, Cut, ExclusiveTable, SqlError, SqlResult, SqlState, Value,
+    ColumnType, Cut, ExclusiveTable, OwnerColumns, SqlError, SqlResult, SqlState, Value,
 };
 
 pub use self::feed::FeedRounds;
@@ -54,8 +54,6 @@ const ROLE_PREFIX: &str = "store_";
 const MESSAGE_CONVERSION_BYTES: usize = 1 << 20;
 /// The compressed size of the request of an idle store.
 const SMALL_MESSAGE_BYTES: usize = 128;
-/// The distinct owners of one table in a commit. The replay decodes them for each update, so more are omitted.
-const MAX_OWNER_COUNT: usize = 1024;
 /// It ends before the store's timeout for a receipt.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -75,20 +73,19 @@ pub(super) struct StoreScope {
     time_zone: Option<String>,
     /// At a gateway: what the store had seen, in place of what the gateway has, and the table of receipts.
     pub forwarded_read_cut: Option<(ReadCut, ExclusiveTable)>,
-    /// At a gateway: the owners of the rows that the store edits.
-    checked_owners: CheckedOwners,
+    /// At a gateway: those of the tables that the store edits.
+    owner_columns: OwnerColumns,
 }
 
 impl StoreScope {
     /// At a gateway, adds what the store has seen and may update to the `request` of its commit.
-    pub fn complete_request(mut self, request: &mut CommitRequest) {
+    pub fn complete_request(self, request: &mut CommitRequest) {
         if let Some((read_cut, receipts)) = self.forwarded_read_cut {
             request.read_cut = Some(read_cut);
             request.metadata.insert_field(&receipts);
         }
-        self.checked_owners.0.retain(|_, hashes| hashes.len() <= MAX_OWNER_COUNT);
-        if !self.checked_owners.0.is_empty() {
-            request.metadata.insert_field(&self.checked_owners);
+        if !self.owner_columns.0.is_empty() {
+            request.metadata.insert_field(&self.owner_columns);
         }
     }
 }

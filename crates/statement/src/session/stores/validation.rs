@@ -173,7 +173,7 @@ impl Validator {
         let (size, tables): (usize, _) = session.node.run_conversion(byte_count, convert).await?;
         // Stamps enlarge a transaction. One that no commit can hold must not block the later ones.
         session.check_statement_fits_commit(size + size / 8)?;
-        for (index, operations) in tables {
+        for (index, mut operations) in tables {
             let table = &self.publication.sources[index];
             let check = async |session: &mut Session| {
                 session.check_operations(&table.schema, &conditions[&index], &operations).await
@@ -181,7 +181,7 @@ impl Validator {
             self.run_in_time_zone(session, check).await?;
             session.check_row_growth(table, &operations).await?;
             let earlier = earlier.tables.get(&index).map_or(&[][..], |table| &table.operations);
-            self.check_edited_rows(session, index, earlier, &operations).await?;
+            self.check_edited_rows(session, index, earlier, &mut operations).await?;
             valid.tables.entry(index).or_default().operations = operations;
         }
         Ok(valid)
