@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -186,6 +186,12 @@ impl Network {
         let agreeing_count = layout.nodes.iter().filter(|node| agrees(node.id)).count();
         self.state.default_peer_version.load(Relaxed) == version
             || (self.state.has_layout_version(version) && 2 * agreeing_count > layout.nodes.len())
+    }
+
+    /// Records that no node of the layout knows of a member that it lacks. Until then, the versions of its
+    /// nodes do not show that a version is common.
+    pub fn mark_layout_verified(&self) {
+        self.state.is_layout_verified.store(true, Release);
     }
 
     /// Records that all members have had `version`. Peers learn that, and refuse any earlier version too.

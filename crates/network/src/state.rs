@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct NetworkState {
     /// The version that all members have had, or 0 if that is unknown. Earlier ones are refused.
     pub default_peer_version: AtomicU8,
     pub layout: RwLock<Arc<Layout>>,
+    /// Whether the members have confirmed that `layout` is not that of an old disk or configuration.
+    pub is_layout_verified: AtomicBool,
     /// Nodes with different first layouts would store a key in different partitions, so they do not
     /// communicate: the digest is part of the connection preface and of the gossip key.
     pub layout_digest: u64,
@@ -78,6 +80,7 @@ impl NetworkState {
             layout_digest: layout_hash.as_slice().get_u64_le(),
             membership: Mutex::new(Membership::new(node, &layout, rand::random())),
             layout: RwLock::new(layout.clone()),
+            is_layout_verified: AtomicBool::new(false),
             source_address,
             tls_connector: Arc::new(tls_client).into(),
             tls_acceptor: Arc::new(tls_server).into(),
@@ -140,8 +143,11 @@ impl NetworkState {
         *self.get_peer(node).ok()?.protocol_version.lock()
     }
 
-    /// Returns whether each node of the layout has reported at least `version`.
+    /// Returns whether the layout is verified, and each of its nodes has reported at least `version`.
     pub fn has_layout_version(&self, version: u8) -> bool {
+        if !self.is_layout_verified.load(Acquire) {
+            return false;
+        }
         let layout = self.layout.read().clone();
         layout.nodes.iter().all(|node| self.get_protocol_version(node.id) >= Some(version))
     }

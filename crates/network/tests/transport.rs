@@ -248,6 +248,8 @@ async fn only_adjacent_protocol_versions_communicate() {
     }
     wait_for_down_nodes(&networks[2], &nodes[..1]).await;
     assert_eq!(nodes.map(|node| networks[2].get_protocol_version(node)), versions.map(Some));
+    assert!(!networks[2].is_version_common(7));
+    networks[2].mark_layout_verified();
     assert!(networks[2].is_version_common(7) && !networks[2].is_version_common(PROTOCOL_VERSION));
 }
 
@@ -259,6 +261,7 @@ async fn silent_member_has_the_default_protocol_version() {
     let config = cluster.build_config(NodeId(0));
     let sockets = NetworkSockets::bind(config.addresses[&NodeId(0)]).unwrap();
     let network = Network::start(config, sockets).unwrap();
+    network.mark_layout_verified();
     assert!(!network.is_version_common(PROTOCOL_VERSION));
     network.set_default_peer_version(PROTOCOL_VERSION);
     assert!(network.is_version_common(PROTOCOL_VERSION));

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 from support.cluster import fetch_rows, get_node_paths, is_ready, run_admin, wait_until
 from support.connections import connect_session
+from support.lost_nodes import restore_first_config
 from support.upgrades import use_previous_release
 
 pytestmark = pytest.mark.upgrade
@@ -81,7 +82,7 @@ def test_node_on_a_new_disk(start_cluster, spawn_node):
     process.kill()
     process.wait()
     shutil.rmtree(cluster.nodes[2]["data_directory"])
-    config_path.write_text(first_config)
+    restore_first_config(cluster, 2, first_config)
     spawn_node(*get_node_paths(cluster, 2))
     assert_previous_release_is_accepted(cluster, 3)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from support.cluster import fetch_rows, get_node_paths, is_ready, run_admin, wait_until
 from support.connections import connect_session, fetch_rows_or_sqlstate, poll_predicate, poll_until
+from support.lost_nodes import restore_first_config
 from support.network_faults import block_links
 from support.upgrades import use_previous_release
 
@@ -21,9 +22,6 @@ def list_marked_nodes(cluster):
     ]
 
 
-@pytest.mark.xfail_cases(
-    "outdated_config", reason="two nodes with an outdated layout are a majority of that layout"
-)
 @pytest.mark.parametrize("is_outdated", [True, False], ids=["outdated_config", "control"])
 def test_added_node_with_the_previous_release_is_accepted(start_cluster, spawn_node, is_outdated):
     with use_previous_release():
@@ -48,7 +46,7 @@ def test_added_node_with_the_previous_release_is_accepted(start_cluster, spawn_n
         processes[index].wait()
         shutil.rmtree(cluster.nodes[index]["data_directory"])
         if is_outdated:
-            get_node_paths(cluster, index)[0].write_text(config)
+            restore_first_config(cluster, index, config)
     # The layout arrives over TCP. Without this delay it precedes the UDP version packets in most runs.
     with block_links(cluster, [0, 3], [1, 2], "tcp"):
         for index in first_configs:

@@ -101,3 +101,10 @@ def import_dead_node_log(cluster, spawn_node, statement, is_sealed):
     config_path, log_path = get_node_paths(cluster, 2)
     spawn_node(config_path, log_path)
     wait_until(lambda: IMPORT_MESSAGE in log_path.read_text(), 40, "the log of n2 is imported")
+
+
+def restore_first_config(cluster, index, config_text):
+    """Make node `index` a replaced machine: it has the node.toml `config_text`, and no list of added members."""
+    config_path = get_node_paths(cluster, index)[0]
+    config_path.write_text(config_text)
+    config_path.with_name("cluster_has_grown").unlink(missing_ok=True)

@@ -139,6 +139,9 @@ impl EventLoop {
                     self.network.set_layout(view.get_layout().clone());
                     self.network.add_removed_nodes(state.list_removed_nodes());
                 }
+                if view.is_disk_verified() {
+                    self.network.mark_layout_verified();
+                }
                 self.view.store(view);
                 if is_layout_changed {
                     self.layout_state.send_replace(state);

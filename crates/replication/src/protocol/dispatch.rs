@@ -547,7 +547,16 @@ impl Protocol {
             Message::HandshakeReply { gossip, is_established, mirrored, held, void_commits } => {
                 gossiper.merge_state(context, sender, &gossip);
                 self.recovery.handle_reply(context, sender, is_established, &mirrored);
-                self.disk_check.handle_reply(context, sender, is_established, held, void_commits);
+                // A later layout state can have further members. The greeting is repeated after its adoption.
+                if !gossip.layout.is_later_than(&context.topology) {
+                    self.disk_check.handle_reply(
+                        context,
+                        sender,
+                        is_established,
+                        held,
+                        void_commits,
+                    );
+                }
             }
             Message::VisibilityRequest { id, vector, gossip } => {
                 if let Some(gossip) = gossip {

@@ -83,6 +83,11 @@ impl LayoutProgress {
             (topology.digest, topology.state.get_rank(), topology.versions);
         Self { digest, rank, versions, confirmed: NodeSet::default() }
     }
+
+    /// Returns whether the sender has a later layout or phase than `topology`.
+    pub fn is_later_than(&self, topology: &Topology) -> bool {
+        self.rank > topology.state.get_rank()
+    }
 }
 
 pub(super) struct LayoutChange {
