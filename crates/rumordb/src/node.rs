@@ -232,6 +232,7 @@ async fn start_services(
     layout_state.merge_stored_state(&*file_system).context("cannot read the layout")?;
     let growth_marker = GrowthMarker::new(config);
     growth_marker.check_layout_state(&layout_state)?;
+    growth_marker.add_missing_members(&mut layout_state);
     let partitions = layout_state.list_node_partitions(member.id);
     let storage_options = stagger_merges(budget.storage, member.id);
     let storage = Storage::open(file_system.clone(), clock.clone(), &partitions, storage_options)
@@ -257,9 +258,7 @@ async fn start_services(
     }
     let addresses = config.nodes.iter().map(|member| (member.id, member.build_address())).collect();
     tokio::spawn(update_peer_addresses(network, addresses, replication.subscribe_layout_state()));
-    if config.nodes.len() == 1 {
-        tokio::spawn(growth_marker.record_growth(replication.subscribe_layout_state()));
-    }
+    tokio::spawn(growth_marker.record_growth(replication.subscribe_layout_state()));
     let engine = QueryEngine::start_with_thresholds(
         replication.clone(),
         budget.executor,

@@ -398,3 +398,30 @@ def test_replaced_majority_does_not_answer_from_its_empty_catalog(
     for connection in reversed(connections):
         [tables] = wait_until(lambda connection=connection: try_list_tables(connection))
         assert tables == [("sales",)]
+
+
+def test_first_nodes_on_empty_disks_with_an_outdated_config_form_no_new_cluster(
+    start_cluster, spawn_node
+):
+    """n0, n1 and n2 have the node.toml of the first layout, and the added n3 is down."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(CREATE_SALE_IDS)
+    config_texts = [get_node_paths(cluster, index)[0].read_text() for index in range(3)]
+    run_rumordb("admin", "add-node", "--data-dir", cluster.directory)
+    cluster.run_command("start")
+    run_rumordb("admin", "status", "--wait", "--data-dir", cluster.directory)
+    cluster.kill_nodes()
+    for index, config_text in enumerate(config_texts):
+        shutil.rmtree(cluster.nodes[index]["data_directory"])
+        get_node_paths(cluster, index)[0].write_text(config_text)
+        spawn_node(*get_node_paths(cluster, index))
+    connections = [
+        wait_until(lambda index=index: try_connect(cluster, index)) for index in range(3)
+    ]
+    assert fetch_rows_or_sqlstate(connections[0], TABLE_QUERY) == "58R01"
+    assert fetch_rows_or_sqlstate(connections[1], "CREATE TABLE sales (id int)") == "58R01"
+    spawn_node(*get_node_paths(cluster, 3))
+    tables = poll_until(
+        lambda: fetch_rows_or_sqlstate(connections[2], TABLE_QUERY), [("sales",)], 60
+    )
+    assert tables == [("sales",)]
