@@ -2,8 +2,9 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use rumordb_filesystem::FileSystem;
+use rumordb_filesystem::{File, FileSystem};
 use rumordb_types::SqlResult;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -56,6 +57,39 @@ pub(crate) fn write_encoding(
     name: &str,
     encoded: &[u8],
 ) -> SqlResult<()> {
-    let contents = [&crc32fast::hash(encoded).to_le_bytes()[..], encoded].concat();
-    Ok(file_system.replace_file(Path::new(name), &contents)?)
+    Ok(file_system.replace_file(Path::new(name), &prepend_checksum(encoded))?)
+}
+
+fn prepend_checksum(encoded: &[u8]) -> Vec<u8> {
+    [&crc32fast::hash(encoded).to_le_bytes()[..], encoded].concat()
+}
+
+/// A file that is overwritten in place, without a synchronization. It survives the end of the process. After a
+/// power loss it has an earlier value, or a checksum that does not match.
+pub(crate) struct UnsyncedFile {
+    name: &'static str,
+    file: Option<Arc<dyn File>>,
+}
+
+impl UnsyncedFile {
+    pub fn new(name: &'static str) -> Self {
+        Self { name, file: None }
+    }
+
+    /// Overwrites the file with `value`, in the format that [`read_value`] reads.
+    pub fn write_value(
+        &mut self,
+        file_system: &dyn FileSystem,
+        value: &impl Serialize,
+    ) -> SqlResult<()> {
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => file_system.create_file(Path::new(self.name))?,
+        };
+        let contents = prepend_checksum(&encode_value(value));
+        file.write_all_at(&contents, 0)?;
+        file.set_length(contents.len() as u64)?;
+        self.file = Some(file);
+        Ok(())
+    }
 }

@@ -8,8 +8,16 @@
 
 **Fix.** Each node copies its last durable checkpoint to the file `checkpoint`, at most once a second, and starts from that copy if its log has an older frontier.
 
-**What remains.** The same damage can still make the commits void that were published in the last second before all nodes stopped. They are listed. Publishing them from the replicas needs their dependencies, which an inventory does not carry.
+**A second fix.** The same damage still made the commits void that were published in the last second before all nodes stopped: 35 of 100 rows in one run. So each checkpoint is also
+written to the file `last_checkpoint`, in place, before queries see it.
 
-**Cost.** One small file is replaced each second while the frontier changes.
+| rejected by reasoning | why |
+| --- | --- |
+| Publish the commits from the replicas | That needs their dependencies, which an inventory does not carry. |
+| Synchronize that file | It shares its thread with the commits, which would wait for a second fsync at each checkpoint. |
 
-**Test.** `test_damaged_commit_logs_hide_no_replicated_rows`, and the simulator's `the_loss_of_all_commit_logs_voids_no_replicated_commit`.
+**What remains.** A power loss at all nodes, together with damage to the synchronized end of each log, can still make the commits of the last second void. They are listed.
+
+**Cost.** One small file is replaced each second while the frontier changes, and each checkpoint is encoded and written once more.
+
+**Test.** `storage/test_damaged_logs.py`, and the simulator's two scenarios `the_loss_of_all_commit_logs_voids_no_*`.

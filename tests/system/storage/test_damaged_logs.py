@@ -5,8 +5,15 @@ import time
 from pathlib import Path
 
 import psycopg
+import pytest
 from support.conflicts import count_conflicts_by_kind
-from support.connections import WAIT_UNTIL_VISIBLE, connect_with_token, count_visible_rows
+from support.connections import (
+    WAIT_UNTIL_VISIBLE,
+    connect_with_token,
+    count_visible_rows,
+    fetch_rows_or_sqlstate,
+    poll_until,
+)
 
 
 def check_damaged_logs_are_combined(cluster, damage_offsets, stopped_indexes=()):
@@ -50,6 +57,13 @@ def test_replicas_with_damage_in_different_log_records_repair_each_other_control
     check_damaged_logs_are_combined(start_cluster(), {0: 0.2, 1: 0.4})
 
 
+def zero_end_of_commit_log(cluster, index):
+    log = max(Path(cluster.nodes[index]["data_directory"]).glob("log/live/*.log"))
+    with log.open("r+b") as file:
+        file.seek(max(0, len(file.read().rstrip(b"\0")) - 4096))
+        file.write(bytes(4096))
+
+
 def check_damaged_commit_logs_hide_no_rows(cluster, damaged_indexes):
     """Zero the last 4,096 used bytes of the newest commit log file of the nodes `damaged_indexes`."""
     cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, amount int)")
@@ -61,10 +75,7 @@ def check_damaged_commit_logs_hide_no_rows(cluster, damaged_indexes):
     time.sleep(16)  # An answer without a notice has all writes of this age.
     cluster.run_command("stop")
     for index in damaged_indexes:
-        log = max(Path(cluster.nodes[index]["data_directory"]).glob("log/live/*.log"))
-        with log.open("r+b") as file:
-            file.seek(max(0, len(file.read().rstrip(b"\0")) - 4096))
-            file.write(bytes(4096))
+        zero_end_of_commit_log(cluster, index)
     cluster.start_nodes(check=False)
     deadline, answers = time.monotonic() + 45, []
     while time.monotonic() < deadline:
@@ -102,3 +113,20 @@ def test_two_replicas_with_damaged_logs_repair_each_other(start_cluster):
 
 def test_damaged_commit_log_of_a_single_node_hides_no_stored_rows(start_cluster):
     check_damaged_commit_logs_hide_no_rows(start_cluster(node_count=1), [0])
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_damaged_commit_logs_hide_no_rows_that_were_just_published(start_cluster, node_count):
+    cluster = start_cluster(node_count=node_count, memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
+    writer = connect_with_token(cluster, 0)
+    for row_id in range(100):
+        writer.execute("INSERT INTO sales VALUES (%s)", (row_id,))
+    writer.execute(WAIT_UNTIL_VISIBLE)
+    cluster.kill_nodes()
+    for index in range(node_count):
+        zero_end_of_commit_log(cluster, index)
+    cluster.start_nodes()
+    reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 20) == [(100,)]
+    assert not count_conflicts_by_kind(reader)

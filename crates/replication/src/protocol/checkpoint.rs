@@ -5,7 +5,8 @@
 //! written, queries keep the last durable choice, and a notice says so.
 //!
 //! Damage at the end of a log looks like a torn write. If it took the frontier back at all nodes, commits that
-//! every replica holds would become void. So a separate file has a copy of a recent checkpoint.
+//! every replica holds would become void. So the worker copies each checkpoint to a separate file before it
+//! counts as durable. That copy is not synchronized, so another file has a durable one of a recent checkpoint.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -21,7 +21,7 @@ use rumordb_types::{
 use self::delta_builder::DeltaBuilder;
 use self::push_prefixes::PushPrefixes;
 use crate::batch::Batch;
-use crate::checksummed_file::{read_value, write_value};
+use crate::checksummed_file::{UnsyncedFile, read_value, write_value};
 use crate::codec::CompressedDeltas;
 use crate::disk_reserve::check_mirror_space;
 use crate::log::{CommitLog, LogEntry};
@@ -36,6 +36,8 @@ pub(crate) use self::push_prefixes::PrefixLink;
 
 const CLOCK_FILE_NAME: &str = "clock";
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+/// The copy of each checkpoint, which is written before queries see its frontiers.
+const LAST_CHECKPOINT_FILE_NAME: &str = "last_checkpoint";
 const WRITERS_FILE_NAME: &str = "writers";
 /// With less free space than this multiple of the reserve, a node gives up the second copies of batches.
 const LOW_SPACE_RESERVE_COUNT: u64 = 4;
@@ -158,6 +160,7 @@ pub struct Workers {
     sent_prefixes: PushPrefixes,
     received_prefixes: PushPrefixes,
     repair: Mutex<Option<ReplicaRepair>>,
+    last_checkpoint_file: Mutex<UnsyncedFile>,
 }
 
 impl Workers {
@@ -177,9 +180,11 @@ impl Workers {
             CommitLog::open(file_system.clone(), directory, log_file_size, seed, recover_entry)
         };
         let (live_log, bulk_log) = (open_log(Lane::Live, "live")?, open_log(Lane::Bulk, "bulk")?);
-        let copy = read_value(&*file_system, CHECKPOINT_FILE_NAME);
-        if let Some(copy) = report_failure("reading the checkpoint file", copy).flatten() {
-            state.recover_checkpoint_copy(copy);
+        for name in [CHECKPOINT_FILE_NAME, LAST_CHECKPOINT_FILE_NAME] {
+            let copy = read_value(&*file_system, name);
+            if let Some(copy) = report_failure("reading a checkpoint file", copy).flatten() {
+                state.recover_checkpoint_copy(copy);
+            }
         }
         state.replicas = storage.list_replicas();
         let writers = report_failure(
@@ -201,6 +206,7 @@ impl Workers {
             sent_prefixes,
             received_prefixes,
             repair: Mutex::default(),
+            last_checkpoint_file: Mutex::new(UnsyncedFile::new(LAST_CHECKPOINT_FILE_NAME)),
         })
     }
 
@@ -443,6 +449,13 @@ impl Workers {
         let (tickets, entries): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
         let result = self.get_log(lane).append_entries(&entries).map_err(SqlError::from);
         report_failure("writing the commit log", result.clone());
+        for entry in entries.iter().filter(|_| result.is_ok()) {
+            if let LogEntry::Checkpoint(checkpoint) = entry {
+                let result =
+                    self.last_checkpoint_file.lock().write_value(&*self.file_system, checkpoint);
+                report_failure("writing the last_checkpoint file", result);
+            }
+        }
         emit_result(JobResult::LogWritten { tickets, result });
     }
 

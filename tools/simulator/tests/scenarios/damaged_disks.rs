@@ -309,6 +309,28 @@ fn the_loss_of_all_commit_logs_voids_no_replicated_commit() {
     assert!(cluster.seals.is_empty());
 }
 
+/// The nodes stop 300 ms after the last commit, which is within the interval of the durable copies of checkpoints.
+#[test]
+fn the_loss_of_all_commit_logs_voids_no_commit_that_was_just_published() {
+    for seed in 0..4 {
+        let (mut cluster, mut history) = (Cluster::start(3, 1, seed), History::default());
+        cluster.run_for(3 * SECOND);
+        for _ in 0..3 {
+            history.execute_write(&mut cluster, FIRST, &Cut::default()).unwrap();
+            cluster.run_for(300 * MILLISECOND);
+        }
+        for node in cluster.list_nodes() {
+            cluster.kill_process(node);
+            for path in cluster.get_node(node).list_files("log/live") {
+                cluster.get_node(node).damage_file(&path, Damage::Remove);
+            }
+        }
+        history.check_convergence(&mut cluster);
+        cluster.run_for(60 * SECOND);
+        assert!(cluster.seals.is_empty());
+    }
+}
+
 /// Each node has its damage at another offset. A segment here has one page for each column, so one copy stays intact.
 #[test]
 fn damage_to_each_kind_of_file_on_each_subset_of_the_replicas_loses_no_commit() {
@@ -319,6 +341,7 @@ fn damage_to_each_kind_of_file_on_each_subset_of_the_replicas_loses_no_commit() 
         ("storage", ".segment"),
         ("log/live", ".log"),
         ("", "checkpoint"),
+        ("", "last_checkpoint"),
         ("", "clock"),
     ];
     for (directory, suffix) in kinds {
@@ -333,7 +356,9 @@ fn damage_to_each_kind_of_file_on_each_subset_of_the_replicas_loses_no_commit() 
             for index in (0..3).filter(|index| subset >> index & 1 == 1) {
                 let node = cluster.get_node(NodeId(index));
                 let names = node.disk.list_directory(Path::new(directory)).unwrap().into_iter();
-                let names = names.filter(|name| name.ends_with(suffix));
+                let names = names.filter(|name| {
+                    name == suffix || (suffix.starts_with('.') && name.ends_with(suffix))
+                });
                 let paths = names.map(|name| Path::new(directory).join(name));
                 let path = paths.max_by_key(|path| node.get_file_length(path)).expect(suffix);
                 let offset = node.get_file_length(&path) * (1 + 2 * u64::from(index)) / 8;
