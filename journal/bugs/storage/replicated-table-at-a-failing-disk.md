@@ -8,7 +8,9 @@
 
 **Fix.** After either error, the query is planned once more with its node avoided. The planner then gives the scan a task, as it does at a node with a backlog. Giving every such scan a task would have slowed all small queries.
 
-**What remains.** A query that has already returned rows, and the scan inside a write, still fail.
+A write, a cursor and `COPY TO` start again in the same way, unless they have already added rows to their transaction.
+
+**What remains.** A statement that has already returned or written rows still fails, with `XX001` and without an effect.
 
 **Test.** `test_scan_of_a_damaged_page_continues_at_another_replica`, `test_scan_at_a_node_with_a_hung_disk_uses_another_replica`.
 

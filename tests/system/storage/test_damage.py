@@ -185,7 +185,6 @@ def test_scan_of_a_damaged_page_continues_at_another_replica(start_cluster, dist
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_write_that_scans_a_damaged_page_continues_at_another_replica(start_cluster):
     statement = "INSERT INTO files SELECT -count(DISTINCT payload), NULL FROM files RETURNING -id"
     check_scan_of_a_damaged_page(start_cluster, "DISTRIBUTED REPLICATED", statement)

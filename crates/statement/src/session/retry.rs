@@ -107,7 +107,7 @@ impl Session {
             Some(RetryReason::DiscardedRows | RetryReason::DiscardedTable) => {
                 self.advance_cut(retry).await
             }
-            None if matches!(plan.kind, PlanKind::Query(..)) && self.may_be_disk_failure(error) => {
+            None if can_scan_tables(&plan.kind) && self.may_be_disk_failure(error) => {
                 !std::mem::replace(&mut self.snapshot.avoids_own_node, true)
             }
             Some(RetryReason::InterruptedWrite | RetryReason::LargeWrite) | None => false,
@@ -176,4 +176,18 @@ impl Session {
         let newest_cut = self.node.replication.get_view().build_newest_cut();
         self.catalog_sync.is_due |= self.join_token(&newest_cut);
     }
+}
+
+/// Returns whether a statement of `kind` can start a scan, which another attempt can run at other nodes.
+fn can_scan_tables(kind: &PlanKind) -> bool {
+    matches!(
+        kind,
+        PlanKind::Query(..)
+            | PlanKind::Insert(_)
+            | PlanKind::Modify(_)
+            | PlanKind::Merge(_)
+            | PlanKind::Ddl(_)
+            | PlanKind::DeclareCursor(..)
+            | PlanKind::CopyOut(..)
+    )
 }
