@@ -10,3 +10,7 @@
 writes that an old disk lacks. Starting the new node ends the failures.
 
 **Test.** `test_max_staleness_fails_no_query_after_a_restart` (expected failure).
+
+**Why the reader cannot decide.** A restarted n0 has the same disk, and gets the same messages, whether the new node has never run, or has mirrored later commits of n0 behind a network partition before n0's disk was
+replaced by an older copy. In the second case the query is too stale, so it must fail in both. Only the writer can remove that case, by choosing no mirror that the other members have not heard from. That is
+a new rule of the protocol, which would acknowledge with one copy beside a reachable new node, and was not tried. The same holds for [the clients of a silent node](new-node-behind-a-partition.md).
