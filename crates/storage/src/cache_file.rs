@@ -8,12 +8,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, Tag, UnboundKey};
 use ring::rand::SystemRandom;
-use rumordb_filesystem::File;
 use rumordb_types::error::build_corruption_error;
 use rumordb_types::{SqlError, SqlResult};
 
 use crate::disk_space::is_space_ample;
 use crate::storage::Storage;
+use crate::write_behind_file::WriteBehindFile;
 
 const CHUNK_LENGTH: usize = 64 << 10;
 /// A cache leaves this many reserves of the disk free, beyond the space that counts as ample.
@@ -21,7 +21,7 @@ const MARGIN_RESERVE_COUNT: u64 = 2;
 
 /// The file disappears with the last reference, which each [`CachedBytes`] holds.
 pub struct CacheFile {
-    file: Arc<dyn File>,
+    file: WriteBehindFile,
     key: LessSafeKey,
     allocation: Mutex<Allocation>,
 }
@@ -47,9 +47,9 @@ struct Chunk {
 }
 
 impl Storage {
-    /// Creates an empty cache file on the disk of the replicas.
+    /// Creates an empty cache file on the disk of the replicas, without waiting for that disk.
     pub fn create_cache_file(&self) -> SqlResult<Arc<CacheFile>> {
-        CacheFile::new(self.files.create_temporary_file()?)
+        CacheFile::new(WriteBehindFile::new(Box::new(self.files.plan_temporary_file())))
     }
 
     /// Returns whether a cache file may grow by `byte_count` bytes. If it may not grow by 0, it must be
@@ -68,14 +68,14 @@ impl Storage {
 }
 
 impl CacheFile {
-    fn new(file: Arc<dyn File>) -> SqlResult<Arc<Self>> {
+    fn new(file: WriteBehindFile) -> SqlResult<Arc<Self>> {
         let key = ring::rand::generate::<[u8; 16]>(&SystemRandom::new())
             .and_then(|key| UnboundKey::new(&AES_128_GCM, &key.expose()))
             .map_err(|_| SqlError::internal("cannot generate the key of a cache file"))?;
         Ok(Arc::new(Self { file, key: LessSafeKey::new(key), allocation: Mutex::default() }))
     }
 
-    /// Stores `bytes`, without synchronizing the file.
+    /// Stores `bytes`, without synchronizing the file. Fails if an earlier write has failed or hangs.
     pub fn write_bytes(self: &Arc<Self>, bytes: &[u8]) -> SqlResult<CachedBytes> {
         let chunks = Vec::with_capacity(bytes.len().div_ceil(CHUNK_LENGTH));
         let mut cached = CachedBytes { file: Arc::clone(self), chunks };
@@ -87,7 +87,7 @@ impl CacheFile {
                 .seal_in_place_separate_tag(build_nonce(write_number), Aad::empty(), &mut buffer)
                 .expect("a chunk is shorter than the limit of AES-GCM");
             cached.chunks.push(Chunk { index, write_number, tag });
-            self.file.write_all_at(&buffer, index * CHUNK_LENGTH as u64)?;
+            self.file.write_bytes(buffer[..].into(), index * CHUNK_LENGTH as u64)?;
         }
         Ok(cached)
     }
@@ -109,7 +109,7 @@ impl CachedBytes {
         let CacheFile { file, key, .. } = &*self.file;
         assert_eq!(output.len().div_ceil(CHUNK_LENGTH), self.chunks.len());
         for (chunk, output) in self.chunks.iter().zip(output.chunks_mut(CHUNK_LENGTH)) {
-            file.read_exact_at(output, chunk.index * CHUNK_LENGTH as u64)?;
+            file.read_bytes(output, chunk.index * CHUNK_LENGTH as u64)?;
             let nonce = build_nonce(chunk.write_number);
             key.open_in_place_separate_tag(nonce, Aad::empty(), chunk.tag, output, 0..).map_err(
                 |_| build_corruption_error("a cache file", "the tag of a chunk does not match"),
@@ -135,14 +135,14 @@ fn build_nonce(write_number: u64) -> Nonce {
 
 #[cfg(test)]
 mod tests {
-    use rumordb_filesystem::{FileSystem, MemoryFileSystem};
+    use rumordb_filesystem::{File, FileSystem, MemoryFileSystem};
     use rumordb_types::SqlState;
 
     use super::*;
 
     fn create_files() -> (Arc<dyn File>, Arc<CacheFile>) {
         let file = MemoryFileSystem::default().create_file("cache".as_ref()).unwrap();
-        (file.clone(), CacheFile::new(file).unwrap())
+        (file.clone(), CacheFile::new(WriteBehindFile::new(Box::new(move || Ok(file.clone())))).unwrap())
     }
 
     fn read_all(cached: &CachedBytes, length: usize) -> SqlResult<Vec<u8>> {
@@ -160,6 +160,7 @@ mod tests {
             assert!(read_all(&cached, length).unwrap() == build_bytes(length));
         }
         assert_eq!(read_all(&kept, 100).unwrap(), build_bytes(100));
+        cache.file.wait_until_written();
         assert_eq!(file.get_length().unwrap(), 4 * CHUNK_LENGTH as u64);
     }
 
@@ -168,6 +169,7 @@ mod tests {
         let (file, cache) = create_files();
         let (plaintext, mut stored) = (b"a value that is erased later", [0; 28]);
         let cached = cache.write_bytes(plaintext).unwrap();
+        cache.file.wait_until_written();
         file.read_exact_at(&mut stored, 0).unwrap();
         assert_ne!(&stored, plaintext);
         file.write_all_at(&[stored[5] ^ 1], 5).unwrap();

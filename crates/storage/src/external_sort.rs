@@ -61,7 +61,7 @@ impl<'a, T: Ord + Serialize + DeserializeOwned> ExternalSorter<'a, T> {
     fn write_run(&mut self) -> SqlResult<()> {
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(self.files.create_temporary_file()?),
+            None => self.file.insert(self.files.plan_temporary_file()()?),
         };
         self.items.sort_unstable();
         let mut offset = file.get_length()?;

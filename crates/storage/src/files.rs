@@ -172,12 +172,16 @@ impl FileStore {
         })
     }
 
-    /// Creates a file that has no name, and disappears with its handle.
-    pub fn create_temporary_file(&self) -> SqlResult<Arc<dyn File>> {
-        let id = FileId::Segment(self.allocate_number());
-        let file = self.file_system.create_file(&id.build_path())?;
-        self.remove_file(id);
-        Ok(file)
+    /// Returns a function that creates a file that has no name, and disappears with its handle.
+    pub fn plan_temporary_file(&self) -> impl Fn() -> SqlResult<Arc<dyn File>> + use<> {
+        let path = FileId::Segment(self.allocate_number()).build_path();
+        let file_system = Arc::clone(&self.file_system);
+        move || {
+            let file = file_system.create_file(&path)?;
+            // The next checkpoint removes a file that keeps its name.
+            _ = file_system.remove_file(&path);
+            Ok(file)
+        }
     }
 
     /// Opens a file. The blocks of one log share a handle.

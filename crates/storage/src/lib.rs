@@ -71,6 +71,7 @@ mod supply;
 mod versions;
 mod void_ddl;
 mod write_summary;
+mod write_behind_file;
 
 pub use aggregate_files::AggregateFile;
 pub use blocks::{BlockBuilder, build_blocks};

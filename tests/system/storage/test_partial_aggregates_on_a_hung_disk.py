@@ -9,11 +9,15 @@ QUERY = """SELECT i.category, sum({term})
            FROM sales s JOIN items i USING (item_id) GROUP BY 1 ORDER BY 1"""
 
 
-@pytest.mark.xfail_cases("slopes", reason="the build creates its slope file on a query thread")
 @pytest.mark.parametrize(
     ("setting", "term"),
-    [("on", "s.quantity * i.price"), ("on", "s.quantity"), ("off", "s.quantity * i.price")],
-    ids=["slopes", "control_without_slopes", "control_scan"],
+    [
+        ("on", "s.quantity * i.price"),
+        ("always", "s.quantity * i.price"),
+        ("on", "s.quantity"),
+        ("off", "s.quantity * i.price"),
+    ],
+    ids=["slopes", "forced_slopes", "control_without_slopes", "control_scan"],
 )
 def test_repeated_aggregation_returns(start_cluster, mount_disk, setting, term):
     query = QUERY.format(term=term)
