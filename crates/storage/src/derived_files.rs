@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rumordb_filesystem::{File, FileSystem};
@@ -22,6 +23,7 @@ use crate::storage::Storage;
 const DIRECTORY: &str = "derived";
 /// Further files are opened for each read.
 const MAX_OPEN_FILE_COUNT: usize = 256;
+const CHECK_MICROSECONDS: u64 = 5_000_000;
 
 /// What a derived file holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +43,8 @@ pub(crate) struct DerivedFiles {
     unfinished_ids: Mutex<HashSet<DerivedFileId>>,
     /// It is never locked during I/O.
     finished_files: Mutex<FinishedFiles>,
+    /// The Unix time in microseconds at which the directory was last compared with `finished_files`.
+    check_time: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -86,7 +90,7 @@ impl DerivedFileId {
 
 impl DerivedFiles {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        Self { file_system, unfinished_ids: Mutex::default(), finished_files: Mutex::default() }
+        Self { file_system, unfinished_ids: Mutex::default(), finished_files: Mutex::default(), check_time: 0.into() }
     }
 
     /// Registers the files of an earlier process, and removes those that it has not finished.
@@ -169,6 +173,24 @@ impl DerivedFiles {
         }
     }
 
+    /// Closes the files that another program has deleted, so that their space is freed and they are built again.
+    fn remove_deleted_files(&self) {
+        let unfinished_ids = self.unfinished_ids.lock();
+        let mut ids = HashSet::<_>::from_iter(self.list_files());
+        if ids.is_empty() {
+            return;
+        }
+        let names = match self.file_system.list_directory(Path::new(DIRECTORY)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return,
+            result => result.unwrap_or_default(),
+        };
+        names.iter().filter_map(|name| DerivedFileId::parse_name(name)).for_each(|id| _ = ids.remove(&id));
+        let mut finished = self.finished_files.lock();
+        finished.last_uses.retain(|id, _| !ids.contains(id));
+        let handles = Vec::from_iter(finished.handles.extract_if(|id, _| ids.contains(id)));
+        drop((finished, unfinished_ids, handles));
+    }
+
     pub fn list_files(&self) -> Vec<DerivedFileId> {
         self.finished_files.lock().last_uses.keys().copied().collect()
     }
@@ -246,6 +268,15 @@ impl Storage {
     pub fn has_space_for_derived_file(&self, byte_count: u64) -> bool {
         let reserve = self.files.measure_space().map_or(0, |space| space.compute_reserve());
         self.has_space_for_cache(byte_count + reserve)
+    }
+
+    /// Forgets the derived files that no longer exist, unless that was checked within [`CHECK_MICROSECONDS`].
+    pub(crate) fn check_derived_files(&self) {
+        let (files, now) = (&self.files.derived_files, self.clock.get_unix_microseconds());
+        if now.abs_diff(files.check_time.load(Relaxed)) >= CHECK_MICROSECONDS {
+            files.check_time.store(now, Relaxed);
+            files.remove_deleted_files();
+        }
     }
 
     /// Removes the least recently used derived files while the disk has no space for a cache.

@@ -79,6 +79,7 @@ impl Storage {
     /// none is due for a few seconds.
     pub fn run_maintenance(&self) -> SqlResult<bool> {
         self.remove_erased_aggregates();
+        self.check_derived_files();
         self.evict_derived_files();
         let mut maintenance = self.maintenance.lock();
         let now = self.clock.get_unix_microseconds();

@@ -3,6 +3,7 @@
 import random
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -183,6 +184,33 @@ def test_ddl_removes_the_files(start_cluster, statements, expected_count):
     cluster.run_statements(*statements)
     wait_until(lambda: len(list_index_files(cluster)) == expected_count, 120)
     assert list_orphans(cluster) == []
+
+
+@pytest.mark.parametrize("removes_directory", [False, True], ids=["files", "directory"])
+def test_files_that_are_deleted_beside_a_node_are_closed_and_built_again(
+    start_cluster, removes_directory
+):
+    cluster = start_indexed_cluster(start_cluster)
+    connection, paths = cluster.connect(), list_index_files(cluster)
+    assert uses_indexes(connection)
+    for path in paths:
+        path.unlink()
+    if removes_directory:
+        shutil.rmtree(paths[0].parent, ignore_errors=True)
+    process_id = cluster.get_process_ids()[0]
+
+    def has_deleted_file():
+        targets = []
+        for path in Path(f"/proc/{process_id}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                targets.append(str(path.readlink()))
+        return any(target.endswith(".index (deleted)") for target in targets)
+
+    wait_until(
+        lambda: not has_deleted_file() and len(list_index_files(cluster)) >= len(INDEXED_COLUMNS),
+        60,
+    )
+    compare_with_scans(connection, random.Random(6))
 
 
 def test_indexes_give_way_before_the_recycle_bin_and_return_with_the_space(small_cluster):
