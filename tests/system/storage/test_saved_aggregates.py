@@ -6,11 +6,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from support.cluster import fetch_rows, wait_until
+from support.cluster import fetch_rows, fetch_value, wait_until
 from support.disk_faults import limit_free_space
 from support.erasure import find_files, run_vacuum
 from support.metrics import fetch_metric
-from support.node_states import count_nodes
+from support.node_states import count_nodes, wait_for_equal_digests
 
 # Each node adds a partition with this many sales. Fewer than 524,288 are not saved.
 SALE_COUNT, ROWS_PER_INSERT, ITEM_COUNT = 600_000, 200_000, 20_000
@@ -38,22 +38,15 @@ def connect_analyst(cluster, index=0):
     return connection
 
 
-def fetch_checked_metrics(connection):
-    """Assert that QUERY equals a scan at the same cut, and return its numbers of scanned rows and of retries."""
+def run_checked_query(connection):
+    """Assert that QUERY equals a scan at the same cut, and return the number of rows that it has scanned."""
     with connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         rows = fetch_rows(connection, QUERY)
-        [metrics] = fetch_rows(
-            connection, "SELECT sum(rows_scanned), sum(retry_count) FROM system.last_query"
-        )
+        row_count = fetch_value(connection, "SELECT sum(rows_scanned) FROM system.last_query")
         connection.execute("SET LOCAL rumordb.partial_aggregates = off")
         assert rows == fetch_rows(connection, QUERY)
-    return metrics
-
-
-def run_checked_query(connection):
-    """Return the number of scanned rows of fetch_checked_metrics()."""
-    return fetch_checked_metrics(connection)[0]
+    return row_count
 
 
 def change_rows(connection, generator):
@@ -91,17 +84,17 @@ def start_nodes(cluster):
     return connect_analyst(cluster)
 
 
-def list_large_segments(cluster):
-    paths = set()
-    for path in cluster.directory.glob("n*/storage/*.segment"):
+def has_rows_in_logs(cluster):
+    """Return whether a storage log has loaded rows. A crash then undoes their merge, which gives them new segments."""
+    byte_count = 0
+    for path in cluster.directory.glob("n*/storage/*.log"):
         with suppress(FileNotFoundError):
-            if path.stat().st_size > 1 << 19:
-                paths.add(path)
-    return paths
+            byte_count += path.stat().st_size
+    return byte_count > 1 << 16
 
 
 def load_sales(cluster):
-    """Load the tables, and return a connection once a crash no longer changes their large segments."""
+    """Load the tables, and return a connection once each replica has saved the aggregates of its durable segments."""
     cluster.run_statements(
         "CREATE TABLE items (item_id int PRIMARY KEY, category text, price numeric(10, 2))",
         "CREATE TABLE sales (id int PRIMARY KEY, item_id int, sold_at timestamp, channel text, quantity int)",
@@ -112,32 +105,27 @@ def load_sales(cluster):
                 'channel ' || n % 3, n % 5 FROM generate_series({start}::bigint, {start + ROWS_PER_INSERT - 1}) n"""
             for start in range(0, SALE_COUNT * len(cluster.nodes), ROWS_PER_INSERT)
         ),
+        "CALL rumordb.wait_until_visible()",
     )
+    connection, node_count = connect_analyst(cluster), len(cluster.nodes)
+    if node_count > 1:
+        wait_for_equal_digests(connection)
+    wait_until(lambda: not has_rows_in_logs(cluster), 240, "a checkpoint has all loaded rows")
 
-    def survives_crash():
-        wait_until_saved(cluster, connect_analyst(cluster))
-        cluster.kill_nodes()
-        segments, connection = list_large_segments(cluster), start_nodes(cluster)
-        row_counts = [run_checked_query(connection)]
-        row_counts += [run_checked_query(connect_analyst(cluster, len(cluster.nodes) - 1))]
+    def has_saved_standbys():
+        """A hedge would scan the partition of a standby without them."""
         wait_until_saved(cluster, connection)
-        cluster.kill_nodes()
-        is_stable = segments and segments == list_large_segments(cluster)
-        connection = start_nodes(cluster)
-        return is_stable and max(row_counts) <= MAX_SCANNED_ROW_COUNT and connection
+        return len(list_aggregate_files(cluster, [".view"])) == node_count**2
 
-    return wait_until(survives_crash, 240, "partial aggregates have survived a crash")
+    wait_until(has_saved_standbys, 240, "each replica has saved its partial aggregates")
+    return connection
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_first_query_after_a_crash_only_corrects_the_saved_aggregates(start_cluster, node_count):
     cluster, generator = start_cluster(node_count), random.Random(node_count)
     connection = load_sales(cluster)
-    segments = list_large_segments(cluster)
-
-    def check_crash(is_saved):
-        """Return False if the query has scanned new segments of a merge, or a hedge has run on another replica."""
-        nonlocal connection, segments
+    for is_saved in [True, False, True]:
         change_rows(connection, generator)
         if is_saved:
             wait_until_saved(cluster, connection)
@@ -145,16 +133,7 @@ def test_first_query_after_a_crash_only_corrects_the_saved_aggregates(start_clus
         connection.execute("CALL rumordb.wait_until_visible()")
         cluster.kill_nodes()
         connection = start_nodes(cluster)
-        row_count, retry_count = fetch_checked_metrics(connection)
-        if row_count <= MAX_SCANNED_ROW_COUNT:
-            return True
-        old_segments, segments = segments, list_large_segments(cluster)
-        assert retry_count > 0 or old_segments - segments, f"{row_count} rows were scanned"
-        wait_until_saved(cluster, connection)
-        return False
-
-    for is_saved in [True, False, True]:
-        assert any(check_crash(is_saved) for _ in range(5)), "each first query scanned a partition"
+        assert run_checked_query(connection) <= MAX_SCANNED_ROW_COUNT
 
 
 def invert_bytes(paths, generator):
