@@ -6,7 +6,7 @@ An independent test of repeated queries (by a model) found that `GROUP BY i.weig
 
 **Fix.** Views keep `min` and `max` of floats, which are exact.
 
-**Cost.** As with any `max`, a segment is scanned again when one of its rows changes. A count of the positive zeros could be
-subtracted instead, but no kernel tests the sign of a zero, so it would slow each scan. That was not built.
+As with any `max`, a segment was then scanned again when one of its rows changed. The scan now treats the `max` of a floating-point key as a further grouping key, which keeps the two zeros apart,
+and the merge above it takes the maximum. Those groups can be subtracted.
 
-**Tests.** `test_floating_point_group_key_gets_partial_aggregates` and `test_extremes_of_floats_get_exact_partial_aggregates`.
+**Tests.** `test_floating_point_group_key_*` and `test_extremes_of_floats_get_exact_partial_aggregates`.

@@ -171,7 +171,6 @@ def test_extremes_of_floats_get_exact_partial_aggregates(start_cluster):
         )
 
 
-@pytest.mark.xfail(strict=True, reason="the hidden max of the key cannot be subtracted")
 def test_floating_point_group_key_keeps_partial_aggregates_after_a_change(start_cluster):
     cluster = start_cluster(node_count=1, memory_mib=1024)
     create_sales_tables(cluster)
@@ -183,3 +182,22 @@ def test_floating_point_group_key_keeps_partial_aggregates_after_a_change(start_
         connection.execute(query)
         scanned_row_counts.append(count_scanned_rows(connection))
     assert max(scanned_row_counts) < MAX_SCANNED_ROW_COUNT
+
+
+def test_floating_point_group_key_keeps_the_sign_of_its_zeros(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=1024)
+    create_sales_tables(cluster)
+    connection = cluster.connect()
+    connection.execute("SET rumordb.partial_aggregates = always")
+    query = """SELECT i.weight::text, count(*) FROM sales s JOIN items i USING (item_id)
+               WHERE i.item_id < 2 GROUP BY i.weight"""
+    for weights, expected in [
+        (("-0", "-0"), "-0"),
+        (("-0", "0"), "0"),
+        (("-0", "-0"), "-0"),
+        (("NaN", "-NaN"), "NaN"),
+    ]:
+        for item_id, weight in enumerate(weights):
+            connection.execute(f"UPDATE items SET weight = '{weight}' WHERE item_id = {item_id}")
+        for _ in range(2):
+            assert fetch_rows(connection, query) == [(expected, 2 * SALE_COUNT // ITEM_COUNT)]

@@ -55,7 +55,7 @@ impl Rewriter<'_> {
         let Some(pipeline) = self.extract_fact_pipeline(input) else { return Ok(None) };
         let key_expressions = grouping_set_to_exprlist(&aggregate.group_expr)?;
         let keys = pipeline.inline_all(key_expressions.iter().copied(), input.schema());
-        let translate = |call| translate_aggregate(call, input.schema());
+        let translate = |call| translate_aggregate(call, &key_expressions, input.schema());
         let phases: Option<Vec<_>> = aggregate.aggr_expr.iter().map(translate).collect();
         let (Some(keys), Some(phases)) = (keys, phases) else { return Ok(None) };
         let arguments =
@@ -122,7 +122,7 @@ impl Rewriter<'_> {
         let max_group_count = max_fraction * self.context.estimate_row_count(input);
         if !pipeline.can_group_by(&outputs)
             || outputs.len() + hidden_key_count > PartialAggregator::MAX_KEY_COUNT
-            || outputs.len() > leaf_keys.len()
+            || outputs[leaf_keys.len()..].iter().any(|key| !outputs[..leaf_keys.len()].contains(key))
                 && !self.options.is_semi_join_forced
                 && self.estimate_partial_groups(input, &leaf_distinct_counts) > max_group_count
         {
@@ -246,7 +246,7 @@ fn find_deferred_keys(
 }
 
 /// Returns `None` if the leaf can do nothing for `call`. The argument of the result is over `schema`.
-fn translate_aggregate(call: &Expr, schema: &DFSchema) -> Option<PartialPhase> {
+fn translate_aggregate(call: &Expr, keys: &[&Expr], schema: &DFSchema) -> Option<PartialPhase> {
     let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { return None };
     let [mut argument] =
         <[Expr; 1]>::try_from(call.params.args).ok().filter(|_| call.params.order_by.is_empty())?;
@@ -257,6 +257,10 @@ fn translate_aggregate(call: &Expr, schema: &DFSchema) -> Option<PartialPhase> {
         _ if call.params.distinct => None,
         "count" => Some(AggregateFunction::Count),
         "sum" if is_number => Some(AggregateFunction::Sum),
+        // It restores the sign of a zero key. Unlike a maximum, the rows of a group can be subtracted.
+        "max" if data_type.is_floating()
+            && call.params.filter.is_none()
+            && keys.iter().any(|&key| key.clone().unalias() == argument) => None,
         "min" | "bool_and" if is_ordered => Some(AggregateFunction::Min),
         "max" | "bool_or" if is_ordered => Some(AggregateFunction::Max),
         "min" | "max" | "bit_and" | "bit_or" => None,
