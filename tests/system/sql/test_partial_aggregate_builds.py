@@ -3,7 +3,6 @@
 import time
 from statistics import median
 
-import pytest
 from support.cluster import fetch_rows, fetch_value, read_panic_messages, run_rumordb
 
 SALE_COUNT = 2_000_000

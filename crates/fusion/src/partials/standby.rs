@@ -51,5 +51,6 @@ pub(super) async fn delay_cold_hedge(
             () = executor.wait_for_silence(late_node, silence_timeout) => {}
         }
     };
+    tracing::debug!(partition = %view.partition, "a hedge waits for the build of a standby");
     environment.wait_for_shared_lock(wait_for_either).await;
 }
