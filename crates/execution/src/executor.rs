@@ -198,6 +198,11 @@ impl Executor {
         lookup::read_rows(self, schema, keys, read_plan, None, visit_row).await
     }
 
+    /// Waits until the local replica of `partition` covers `cut`.
+    pub async fn wait_for_cut(&self, partition: PartitionId, cut: &Cut, deadline: ReadDeadline) -> SqlResult<()> {
+        self.replication.catch_up_by_deadline(partition, &cut.vector, CUT_TIMEOUT, deadline).await
+    }
+
     /// Waits until the local replica of `partition` covers `cut`, and returns the table's rows.
     /// Call it on the query threads.
     pub async fn read_snapshot(
@@ -207,9 +212,7 @@ impl Executor {
         cut: &Cut,
         deadline: ReadDeadline,
     ) -> SqlResult<TableSnapshot> {
-        self.replication
-            .catch_up_by_deadline(partition, &cut.vector, CUT_TIMEOUT, deadline)
-            .await?;
+        self.wait_for_cut(partition, cut, deadline).await?;
         self.snapshots.get_or_build(partition, schema, cut, || {
             self.replication.get_storage().read_snapshot(partition, schema, &cut.vector)
         })

@@ -1,6 +1,7 @@
 //! The views of a node, and the limit on their memory.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -55,6 +56,11 @@ impl ViewKey {
     pub fn new(view: &ScanSpecification, partition: PartitionId, erasure_count: usize) -> Self {
         Self { specification: normalize_view(view), partition, erasure_count }
     }
+
+    /// Returns a hash that is valid within this process. Unlike the key, it holds no literal.
+    pub fn compute_hash(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(self)
+    }
 }
 
 impl ViewCache {
@@ -96,16 +102,22 @@ impl ViewCache {
     ) -> Arc<View> {
         let key = ViewKey::new(specification, partition, erasure_count);
         let interner_limit = self.get_max_capacity() / VIEW_SHARE_DIVISOR;
+        let mut is_new = false;
         let create_view = || {
+            is_new = true;
             Arc::new(View::new(
                 specification.clone(),
                 partition,
+                erasure_count,
                 interner_limit,
                 Arc::clone(&self.discard_counts),
             ))
         };
         let view = Arc::clone(self.views.lock().entry(key).or_insert_with(create_view));
         view.record_opening();
+        if is_new {
+            self.evict_views();
+        }
         view
     }
 
@@ -118,8 +130,9 @@ impl ViewCache {
         self.views.lock().values().any(|view| view.has_running_steps() && view.has_served_query())
     }
 
-    pub fn list_keyed_views(&self) -> Vec<(ViewKey, Weak<View>)> {
-        self.views.lock().iter().map(|(key, view)| (key.clone(), Arc::downgrade(view))).collect()
+    /// Returns each view with [`ViewKey::compute_hash`].
+    pub fn list_keyed_views(&self) -> Vec<(u64, Weak<View>)> {
+        self.views.lock().iter().map(|(key, view)| (key.compute_hash(), Arc::downgrade(view))).collect()
     }
 
     /// Discards views until the rest fits: first those that have served no query, such as a standby's.

@@ -159,6 +159,12 @@ async fn run_view(
     node: NodeId,
     mut read_plan: ReadPlan,
 ) -> SqlResult<bool> {
+    // A run after an erasure would open a new view with the same literals, which can be erased values.
+    executor.wait_for_cut(view.partition, &read_plan.cut, read_plan.deadline).await?;
+    let storage = executor.get_replication().get_storage();
+    if storage.count_erasures(view.partition, Some(&read_plan.cut.vector))? != view.erasure_count {
+        return Ok(false);
+    }
     read_plan.replicas[view.partition.get_index()] = vec![node];
     let specification = ScanSpecification { is_maintenance: true, ..view.specification.clone() };
     let placement = Placement::Partitions {

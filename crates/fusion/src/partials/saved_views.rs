@@ -39,9 +39,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// A view of fewer rows is built in a few milliseconds.
 const MIN_SAVED_ROW_COUNT: usize = 1 << 19;
 
-/// The views that have a file. The first use reads the headers of an earlier process.
+/// The views that have a file, by [`ViewKey::compute_hash`]. The first use reads the headers of an earlier process.
 #[derive(Default)]
-pub(super) struct SavedViews(OnceCell<Mutex<HashMap<ViewKey, SavedView>>>);
+pub(super) struct SavedViews(OnceCell<Mutex<HashMap<u64, SavedView>>>);
 
 #[derive(Clone)]
 pub(super) struct SavedView {
@@ -71,7 +71,7 @@ struct Header {
 impl SavedViews {
     /// Returns the entry of the view with `key`, if that has a file.
     pub async fn find_view(&self, key: &ViewKey, executor: &Arc<Executor>) -> Option<SavedView> {
-        self.load_entries(executor).await.lock().get(key).filter(|one| one.file.exists()).cloned()
+        self.load_entries(executor).await.lock().get(&key.compute_hash()).filter(|one| one.file.exists()).cloned()
     }
 
     /// Returns the number of segments whose partial aggregates this process has written and still keeps.
@@ -83,7 +83,7 @@ impl SavedViews {
         members.map(|members| members.segments.len()).sum()
     }
 
-    async fn load_entries(&self, executor: &Arc<Executor>) -> &Mutex<HashMap<ViewKey, SavedView>> {
+    async fn load_entries(&self, executor: &Arc<Executor>) -> &Mutex<HashMap<u64, SavedView>> {
         let read_all = || async {
             let executor = Arc::clone(executor);
             let entries = tokio::task::spawn_blocking(move || read_headers(&executor)).await;
@@ -95,7 +95,7 @@ impl SavedViews {
 
 /// Returns the entries of the stored files, and opens the views that have served queries. The
 /// maintenance then restores those.
-fn read_headers(executor: &Executor) -> HashMap<ViewKey, SavedView> {
+fn read_headers(executor: &Executor) -> HashMap<u64, SavedView> {
     let (cache, mut entries) = (executor.get_node_state::<ViewCache>(), HashMap::new());
     for file in executor.get_replication().get_storage().list_view_files() {
         let Ok((header, _)) = open_view_file(&file) else { continue };
@@ -106,7 +106,7 @@ fn read_headers(executor: &Executor) -> HashMap<ViewKey, SavedView> {
         }
         let (contents, use_time) = (Vec::new(), Instant::now());
         entries.insert(
-            ViewKey::new(&specification, partition, erasure_count),
+            ViewKey::new(&specification, partition, erasure_count).compute_hash(),
             SavedView { file, slope_numbers, byte_count, contents, save_time: None, use_time },
         );
     }
@@ -145,6 +145,12 @@ impl SavedView {
         let mut load_all = || -> SqlResult<()> {
             let (compiled, (header, mut input)) =
                 (view.load_program()?, open_view_file(&self.file)?);
+            let erasure_count = self.file.get_erasure_count();
+            if ViewKey::new(&header.specification, self.file.get_partition(), erasure_count)
+                != ViewKey::new(&view.specification, view.partition, view.erasure_count)
+            {
+                return Err(SqlError::internal("the file belongs to another view with the same hash"));
+            }
             if header.needs_all_slopes {
                 view.require_all_slopes();
             }
@@ -203,7 +209,7 @@ pub(super) async fn save_periodically(weak_executor: Weak<Executor>) {
             } else if previous.as_ref().is_none_or(|entry| entry.is_outdated(&partials)) {
                 let storage = executor.get_replication().get_storage();
                 let file = previous.as_ref().map_or_else(
-                    || storage.open_view_file(key.partition, key.erasure_count, rand::random()),
+                    || storage.open_view_file(view.partition, view.erasure_count, rand::random()),
                     |entry| entry.file.clone(),
                 );
                 let save = move || save_view(&view, &partials, file, previous, &executor);
@@ -224,7 +230,7 @@ pub(super) async fn save_periodically(weak_executor: Weak<Executor>) {
 }
 
 /// Removes the entries of the views that have left the memory long ago, and returns the files of the others.
-fn list_kept_files(entries: &mut HashMap<ViewKey, SavedView>) -> HashSet<String> {
+fn list_kept_files(entries: &mut HashMap<u64, SavedView>) -> HashSet<String> {
     let use_times = entries.values().map(|entry| entry.use_time);
     let excess_time = use_times.sorted_unstable().rev().nth(MAX_VIEW_COUNT);
     entries.retain(|_, entry| {

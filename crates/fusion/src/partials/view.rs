@@ -21,6 +21,7 @@ use super::slope_collector::TABLE_BYTES_PER_ROW;
 use super::slope_table::SlopeTable;
 use super::{PartialAggregates, PartialSummary};
 use crate::specification::ScanSpecification;
+use crate::wire::encode_message;
 
 /// The number of tasks that scan before the next one builds doubles with each of this many failures in a row.
 const MAX_BACKOFF_EXPONENT: u32 = 7;
@@ -41,12 +42,18 @@ const MAX_SEARCH_COST_PER_ROW: f64 = 2.0;
 /// The factor by which that limit grows each time, because such a build can fail to get the slopes.
 const SEARCH_LIMIT_GROWTH: f64 = 8.0;
 const ESTIMATED_PROGRAM_BYTES: usize = 16 << 10;
+/// The view, its key, and the two expressions of its program for a value and for its slope.
+const SPECIFICATION_COPY_COUNT: usize = 4;
 const ESTIMATED_PARTIAL_BYTES: usize = 1 << 10;
 const ESTIMATED_KNOWN_ROW_BYTES: usize = 160;
 
 pub(super) struct View {
     pub specification: ScanSpecification,
     pub partition: PartitionId,
+    /// The number of erasures in the cuts of its tasks. Its specification can have values that a later one erases.
+    pub erasure_count: usize,
+    /// The memory of `specification`, which has the literals, and of its copies.
+    specification_byte_count: usize,
     /// Held while a task builds, or corrects many rows, so that no other repeats its work. No answer depends on it.
     work_lock: Arc<tokio::sync::Mutex<()>>,
     /// Held by the task that makes the steps of the maintenance.
@@ -124,6 +131,7 @@ impl View {
     pub fn new(
         specification: ScanSpecification,
         partition: PartitionId,
+        erasure_count: usize,
         interner_limit: usize,
         discard_counts: Arc<DiscardCounts>,
     ) -> Self {
@@ -144,9 +152,12 @@ impl View {
             first_searches: HashMap::new(),
             rejection: None,
         };
+        let encoded_size = encode_message(&specification).map_or(0, |bytes| bytes.len());
         Self {
             specification,
             partition,
+            erasure_count,
+            specification_byte_count: SPECIFICATION_COPY_COUNT * encoded_size,
             work_lock: Default::default(),
             is_maintained: AtomicBool::new(false),
             has_waiting_build: AtomicBool::new(false),
@@ -171,6 +182,7 @@ impl View {
 
     pub fn measure_size(&self) -> usize {
         ESTIMATED_PROGRAM_BYTES
+            + self.specification_byte_count
             + self.interner_pool.reserved()
             + self.partial_byte_count.load(Relaxed)
     }
@@ -552,7 +564,7 @@ mod tests {
             distribution: Distribution::Replicated,
         };
         let view =
-            View::new(ScanSpecification::new(table.into()), PartitionId(0), 0, Arc::default());
+            View::new(ScanSpecification::new(table.into()), PartitionId(0), 0, 0, Arc::default());
         for needs_build in [false, true] {
             let guard = view.try_acquire_lock().unwrap();
             let release_lock = async {
