@@ -60,8 +60,8 @@ pub struct TaskAssignment {
     pub kind: TaskKind,
     /// The node of the slow attempt, if this one is a hedge.
     pub hedged_node: Option<NodeId>,
-    /// The same for the hedge of a short stage, which waits for no idle node. It follows the [`TaskRequest`] in
-    /// its message, where protocol version 8 ignores it.
+    /// The same for an attempt that replaces a late one of a short stage, and waits for no idle node. It follows
+    /// the request in its message, where protocol version 8 ignores it.
     #[serde(skip)]
     pub short_straggler: Option<NodeId>,
     pub inputs: Vec<StageInput>,

@@ -93,7 +93,8 @@ impl Coordinator {
                 .partition(|input| input.kind == ExchangeKind::Broadcast);
             request.assignments.push((dispatch.node, assignment));
         }
-        let request = encode_message(&request);
+        let short_stragglers = request.assignments.iter().map(|(_, one)| one.short_straggler);
+        let request = encode_message(&(&request, short_stragglers.collect_vec()));
         let network = self.executor.get_network().clone();
         let call = async move {
             let request_size = request.len();

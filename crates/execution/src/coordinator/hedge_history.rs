@@ -1,8 +1,8 @@
 //! What a coordinator keeps between queries about the hedges of short stages.
 //!
-//! A node that hedges keep overtaking gets no task of that stage for a while. The record is for one
-//! fragment, because only a hedge that has won shows that the standby replica has that fragment's caches,
-//! and that two tasks cost it less than the wait for the late node.
+//! A node whose attempts keep needing a hedge gets no task of that stage for a while. The record is for one
+//! fragment, because only a short task costs the standby replica less than the wait for the late node. A
+//! standby without that fragment's caches lets a hedge on the late node overtake it.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,13 +18,13 @@ const TASKS_PER_HEDGE: usize = 11;
 /// The hedges that a node may start in a burst. They cover the batches of three relays of 300 nodes.
 const MAX_HEDGE_CREDIT: usize = 64;
 const MAX_FRAGMENT_COUNT: usize = 256;
-/// An overtaken attempt adds 1 to the score of its node, and any other attempt subtracts this.
+/// A hedged attempt adds 1 to the score of its node, and any other attempt subtracts this.
 const SCORE_DECREMENT: f64 = 0.25;
 /// From this score on, a node is avoided for 2 to the power of its score, in seconds.
 const MIN_LATE_SCORE: f64 = 1.5;
 const MAX_SCORE: f64 = 5.0;
 /// At most this part of the tasks moves to standby replicas, as a divisor.
-const LATE_NODE_DIVISOR: usize = 9;
+const LATE_NODE_DIVISOR: usize = 6;
 
 /// The hedges of all queries that one node coordinates.
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub(crate) struct HedgeHistory {
     fragments: Mutex<HashMap<u32, NodeScores>>,
 }
 
-/// The nodes that were overtaken in one fragment, each with its score and the time of the last case.
+/// The nodes that were hedged in one fragment, each with its score and the time of the last case.
 #[derive(Default)]
 struct NodeScores(HashMap<NodeId, (f64, Instant)>);
 
@@ -66,12 +66,12 @@ impl HedgeHistory {
     pub fn record_execution(
         &self,
         fragment: &Bytes,
-        overtaken_nodes: &BTreeSet<NodeId>,
+        delaying_nodes: &BTreeSet<NodeId>,
         has_task: impl Fn(NodeId) -> bool,
     ) {
         let (key, mut fragments) = (crc32fast::hash(fragment), self.fragments.lock());
         let mut scores = fragments.remove(&key).unwrap_or_default();
-        scores.record_execution(Instant::now(), overtaken_nodes, has_task);
+        scores.record_execution(Instant::now(), delaying_nodes, has_task);
         if fragments.len() >= MAX_FRAGMENT_COUNT {
             fragments.clear();
         }
@@ -93,16 +93,16 @@ impl NodeScores {
     fn record_execution(
         &mut self,
         now: Instant,
-        overtaken_nodes: &BTreeSet<NodeId>,
+        delaying_nodes: &BTreeSet<NodeId>,
         has_task: impl Fn(NodeId) -> bool,
     ) {
         self.0.retain(|node, (score, _)| {
-            if has_task(*node) && !overtaken_nodes.contains(node) {
+            if has_task(*node) && !delaying_nodes.contains(node) {
                 *score -= SCORE_DECREMENT;
             }
             *score > 0.0
         });
-        for &node in overtaken_nodes {
+        for &node in delaying_nodes {
             let score = self.0.get(&node).map_or(0.0, |(score, _)| *score);
             self.0.insert(node, (MAX_SCORE.min(score + 1.0), now));
         }

@@ -449,7 +449,7 @@ impl Coordinator {
         if let Some(fragment) = find_single_scan(&self.stages) {
             let has_task = |node| self.participants.contains_key(&node);
             let overtaken_nodes = self.scheduler.get_overtaken_nodes();
-            history.record_execution(fragment, overtaken_nodes, has_task);
+            history.record_execution(fragment, self.scheduler.get_delaying_nodes(), has_task);
             if !overtaken_nodes.is_empty() {
                 let late_nodes = history.list_late_nodes(fragment, self.stages[0].partitions.len());
                 let new_nodes = late_nodes.intersection(overtaken_nodes);

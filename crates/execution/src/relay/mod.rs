@@ -50,7 +50,7 @@ const MAX_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// trip between regions that a hedge costs.
 const MIN_WIDE_GRACE_PERIOD: Duration = Duration::from_millis(30);
 
-/// The request of [`crate::protocol::BATCH_SERVICE`].
+/// The request of [`crate::protocol::BATCH_SERVICE`]. Each [`TaskAssignment::short_straggler`] follows it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BatchRequest {
     pub stage: StageRequest,
@@ -82,11 +82,14 @@ struct RetainedAttempts(Mutex<HashMap<AttemptId, BoxFuture<'static, TaskReply>>>
 
 /// The handler of [`crate::protocol::BATCH_SERVICE`].
 pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
-    let Ok(BatchRequest { stage, assignments, broadcast_inputs, key_inputs, combiner }) =
-        decode_message(&request)
+    let message = decode_message(&request).or_else(|_| decode_message(&request).map(|request| (request, Vec::new())));
+    let Ok((BatchRequest { stage, mut assignments, broadcast_inputs, key_inputs, combiner }, short_stragglers)) = message
     else {
         return Bytes::new();
     };
+    for ((_, assignment), node) in assignments.iter_mut().zip(short_stragglers) {
+        assignment.short_straggler = node;
+    }
     let Some(&(_, TaskAssignment { query, coordinator, attempt, .. })) = assignments.first() else {
         return Bytes::new();
     };

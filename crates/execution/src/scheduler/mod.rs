@@ -160,6 +160,8 @@ pub struct Scheduler {
     late_nodes: BTreeSet<NodeId>,
     /// The nodes, or their silent relays, that the hedge of a short stage has overtaken.
     overtaken_nodes: BTreeSet<NodeId>,
+    /// Those, and the nodes whose attempt has needed such a hedge but has ended first.
+    delaying_nodes: BTreeSet<NodeId>,
     /// The number of hedges that short stages and stalled tasks may still start.
     hedge_credit: usize,
     /// The task of every attempt, by attempt id.
@@ -186,6 +188,7 @@ impl Scheduler {
             overtaken_relays: BTreeSet::new(),
             late_nodes: BTreeSet::new(),
             overtaken_nodes: BTreeSet::new(),
+            delaying_nodes: BTreeSet::new(),
             hedge_credit: 0,
             attempt_tasks: vec![],
             actions: vec![],
@@ -227,6 +230,11 @@ impl Scheduler {
         &self.overtaken_nodes
     }
 
+    /// Returns the nodes whose own task of a short stage has needed a hedge, whichever attempt has won.
+    pub fn get_delaying_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.delaying_nodes
+    }
+
     /// Lets short stages and stalled tasks start `hedge_count` further hedges.
     pub fn set_hedge_credit(&mut self, hedge_count: usize) {
         self.hedge_credit = hedge_count;
@@ -256,13 +264,26 @@ impl Scheduler {
         if self.is_output_available(id) {
             return false;
         }
+        let is_displaced = self.find_late_replica(id).is_some();
         let other_attempts = self.stages[id.stage].tasks[id.index].attempts.iter();
+        // A node that is late by less than the duration of a task is never overtaken. Without a report, the
+        // delay of a relayed attempt can be that of any member.
+        if !is_displaced
+            && attempt.get_delaying_node() == attempt.node
+            && attempt.hedge_reason.is_none()
+            && other_attempts.clone().any(|other| other.hedge_reason == Some(Lateness::ShortStraggler))
+        {
+            self.delaying_nodes.insert(attempt.node);
+        }
         let overtaken_attempts =
             other_attempts.filter(|other| other.started_at < attempt.started_at);
         let unreported_attempts = overtaken_attempts.clone().filter(|other| !other.is_late);
         self.overtaken_relays.extend(unreported_attempts.filter_map(|other| other.relay));
         if attempt.hedge_reason == Some(Lateness::ShortStraggler) {
-            self.overtaken_nodes.extend(overtaken_attempts.clone().map(Attempt::get_delaying_node));
+            let nodes = overtaken_attempts.clone().map(Attempt::get_delaying_node);
+            self.overtaken_nodes.extend(nodes.clone());
+            // A standby that lacks the caches for another node's task is not slow at its own.
+            self.delaying_nodes.extend(nodes.filter(|_| !is_displaced));
         }
         self.slow_nodes.extend(overtaken_attempts.map(|other| other.node));
         self.stages[id.stage].refund_hedge(id.index, attempt);
@@ -351,10 +372,7 @@ impl Scheduler {
             let has_inputs = self.find_tasks_with_inputs(stage);
             let typical_attempt = self.stages[stage].find_typical_attempt();
             // The task of a late node chooses last, so that it displaces no other task from its caches.
-            let is_displaced = |&index: &usize| {
-                let node = self.get_candidates(TaskId { stage, index }).first();
-                node.is_some_and(|node| self.late_nodes.contains(node))
-            };
+            let is_displaced = |&index: &usize| self.find_late_replica(TaskId { stage, index }).is_some();
             let (displaced, others): (Vec<_>, Vec<_>) = (0..must_run.len()).partition(is_displaced);
             for index in others.into_iter().chain(displaced) {
                 let id = TaskId { stage, index };
@@ -689,6 +707,11 @@ impl Scheduler {
         self.stages.iter().enumerate().flat_map(|(stage, state)| {
             (0..state.tasks.len()).map(move |index| TaskId { stage, index })
         })
+    }
+
+    /// Returns the node that would run task `id` if it had not been late in earlier executions.
+    fn find_late_replica(&self, id: TaskId) -> Option<NodeId> {
+        self.get_candidates(id).first().copied().filter(|node| self.late_nodes.contains(node))
     }
 
     fn get_candidates(&self, id: TaskId) -> &[NodeId] {

@@ -49,9 +49,13 @@ impl Scheduler {
         (is_hedged && reason != Some(Lateness::ShortStraggler)).then_some(first.node)
     }
 
-    /// Returns the same if `attempt` is the hedge of a short stage.
+    /// Returns the same if `attempt` is the hedge of a short stage, or runs in place of a late node.
     pub fn find_short_straggler(&self, task: TaskId, attempt: AttemptId) -> Option<NodeId> {
         let (first, later) = self.get_task(task).attempts.split_first()?;
+        if first.id == attempt {
+            let is_replaced = |&node: &NodeId| node != first.node && self.is_reliable(node);
+            return self.find_late_replica(task).filter(is_replaced);
+        }
         let reason = later.iter().find(|other| other.id == attempt)?.hedge_reason;
         (reason == Some(Lateness::ShortStraggler)).then_some(first.node)
     }

@@ -321,6 +321,27 @@ fn late_node_gets_no_task_and_displaces_no_other() {
 }
 
 #[test]
+fn node_that_needs_a_hedge_counts_as_late_although_it_ends_first() {
+    let mut simulation = build_short_scan(1);
+    simulation.run_query(&[(0, NodeId(4), Condition::Running { slowdown: 5 })]).unwrap();
+    assert_eq!(simulation.count_retries(), 1);
+    assert!(simulation.scheduler.get_overtaken_nodes().is_empty());
+    assert_eq!(simulation.scheduler.get_delaying_nodes(), &[NodeId(4)].into());
+}
+
+#[test]
+fn attempt_in_place_of_a_late_node_names_that_node() {
+    let mut scheduler = build_short_scan(0).scheduler;
+    scheduler.set_late_nodes([NodeId(3)].into());
+    let actions = scheduler.poll_actions(Duration::ZERO).unwrap();
+    let find_straggler = |action: &Action| match action {
+        Action::Start(dispatch) => scheduler.find_short_straggler(dispatch.task, dispatch.attempt),
+        _ => None,
+    };
+    assert_eq!(actions.iter().filter_map(find_straggler).collect_vec(), [NodeId(3)]);
+}
+
+#[test]
 fn stalled_task_is_hedged_after_others_have_used_the_budget() {
     let stalled = Condition::Running { slowdown: 4000 };
     let faults = (1..8).map(|replica_set| (0, NodeId(3 * replica_set), stalled)).collect_vec();
