@@ -199,7 +199,12 @@ impl Executor {
     }
 
     /// Waits until the local replica of `partition` covers `cut`.
-    pub async fn wait_for_cut(&self, partition: PartitionId, cut: &Cut, deadline: ReadDeadline) -> SqlResult<()> {
+    pub async fn wait_for_cut(
+        &self,
+        partition: PartitionId,
+        cut: &Cut,
+        deadline: ReadDeadline,
+    ) -> SqlResult<()> {
         self.replication.catch_up_by_deadline(partition, &cut.vector, CUT_TIMEOUT, deadline).await
     }
 

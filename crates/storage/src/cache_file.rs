@@ -142,7 +142,10 @@ mod tests {
 
     fn create_files() -> (Arc<dyn File>, Arc<CacheFile>) {
         let file = MemoryFileSystem::default().create_file("cache".as_ref()).unwrap();
-        (file.clone(), CacheFile::new(WriteBehindFile::new(Box::new(move || Ok(file.clone())))).unwrap())
+        (
+            file.clone(),
+            CacheFile::new(WriteBehindFile::new(Box::new(move || Ok(file.clone())))).unwrap(),
+        )
     }
 
     fn read_all(cached: &CachedBytes, length: usize) -> SqlResult<Vec<u8>> {

@@ -90,7 +90,12 @@ impl DerivedFileId {
 
 impl DerivedFiles {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        Self { file_system, unfinished_ids: Mutex::default(), finished_files: Mutex::default(), check_time: 0.into() }
+        Self {
+            file_system,
+            unfinished_ids: Mutex::default(),
+            finished_files: Mutex::default(),
+            check_time: 0.into(),
+        }
     }
 
     /// Registers the files of an earlier process, and removes those that it has not finished.
@@ -184,7 +189,10 @@ impl DerivedFiles {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return,
             result => result.unwrap_or_default(),
         };
-        names.iter().filter_map(|name| DerivedFileId::parse_name(name)).for_each(|id| _ = ids.remove(&id));
+        names
+            .iter()
+            .filter_map(|name| DerivedFileId::parse_name(name))
+            .for_each(|id| _ = ids.remove(&id));
         let mut finished = self.finished_files.lock();
         finished.last_uses.retain(|id, _| !ids.contains(id));
         let handles = Vec::from_iter(finished.handles.extract_if(|id, _| ids.contains(id)));

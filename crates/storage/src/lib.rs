@@ -70,8 +70,8 @@ mod summary;
 mod supply;
 mod versions;
 mod void_ddl;
-mod write_summary;
 mod write_behind_file;
+mod write_summary;
 
 pub use aggregate_files::AggregateFile;
 pub use blocks::{BlockBuilder, build_blocks};

@@ -88,7 +88,8 @@ impl WriteBehindFile {
             output.copy_from_slice(bytes);
             return Ok(());
         }
-        let file = state.file.clone().expect("a write that has left the queue has created the file");
+        let file =
+            state.file.clone().expect("a write that has left the queue has created the file");
         drop(state);
         Ok(file.read_exact_at(output, offset)?)
     }
@@ -96,7 +97,9 @@ impl WriteBehindFile {
     fn start_thread(&self, state: &mut State) -> SqlResult<()> {
         if !state.has_thread {
             let shared = Arc::clone(&self.0);
-            std::thread::Builder::new().name("cache-file".into()).spawn(move || shared.run_thread())?;
+            std::thread::Builder::new()
+                .name("cache-file".into())
+                .spawn(move || shared.run_thread())?;
             (state.has_thread, state.progress_time) = (true, Instant::now());
         }
         Ok(())

@@ -82,8 +82,12 @@ struct RetainedAttempts(Mutex<HashMap<AttemptId, BoxFuture<'static, TaskReply>>>
 
 /// The handler of [`crate::protocol::BATCH_SERVICE`].
 pub async fn serve_batch(executor: Arc<Executor>, request: Bytes) -> Bytes {
-    let message = decode_message(&request).or_else(|_| decode_message(&request).map(|request| (request, Vec::new())));
-    let Ok((BatchRequest { stage, mut assignments, broadcast_inputs, key_inputs, combiner }, short_stragglers)) = message
+    let message = decode_message(&request)
+        .or_else(|_| decode_message(&request).map(|request| (request, Vec::new())));
+    let Ok((
+        BatchRequest { stage, mut assignments, broadcast_inputs, key_inputs, combiner },
+        short_stragglers,
+    )) = message
     else {
         return Bytes::new();
     };

@@ -271,7 +271,9 @@ impl Scheduler {
         if !is_displaced
             && attempt.get_delaying_node() == attempt.node
             && attempt.hedge_reason.is_none()
-            && other_attempts.clone().any(|other| other.hedge_reason == Some(Lateness::ShortStraggler))
+            && other_attempts
+                .clone()
+                .any(|other| other.hedge_reason == Some(Lateness::ShortStraggler))
         {
             self.delaying_nodes.insert(attempt.node);
         }
@@ -372,7 +374,8 @@ impl Scheduler {
             let has_inputs = self.find_tasks_with_inputs(stage);
             let typical_attempt = self.stages[stage].find_typical_attempt();
             // The task of a late node chooses last, so that it displaces no other task from its caches.
-            let is_displaced = |&index: &usize| self.find_late_replica(TaskId { stage, index }).is_some();
+            let is_displaced =
+                |&index: &usize| self.find_late_replica(TaskId { stage, index }).is_some();
             let (displaced, others): (Vec<_>, Vec<_>) = (0..must_run.len()).partition(is_displaced);
             for index in others.into_iter().chain(displaced) {
                 let id = TaskId { stage, index };

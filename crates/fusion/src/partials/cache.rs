@@ -132,7 +132,11 @@ impl ViewCache {
 
     /// Returns each view with [`ViewKey::compute_hash`].
     pub fn list_keyed_views(&self) -> Vec<(u64, Weak<View>)> {
-        self.views.lock().iter().map(|(key, view)| (key.compute_hash(), Arc::downgrade(view))).collect()
+        self.views
+            .lock()
+            .iter()
+            .map(|(key, view)| (key.compute_hash(), Arc::downgrade(view)))
+            .collect()
     }
 
     /// Discards views until the rest fits: first those that have served no query, such as a standby's.

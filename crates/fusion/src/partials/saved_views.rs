@@ -71,7 +71,12 @@ struct Header {
 impl SavedViews {
     /// Returns the entry of the view with `key`, if that has a file.
     pub async fn find_view(&self, key: &ViewKey, executor: &Arc<Executor>) -> Option<SavedView> {
-        self.load_entries(executor).await.lock().get(&key.compute_hash()).filter(|one| one.file.exists()).cloned()
+        self.load_entries(executor)
+            .await
+            .lock()
+            .get(&key.compute_hash())
+            .filter(|one| one.file.exists())
+            .cloned()
     }
 
     /// Returns the number of segments whose partial aggregates this process has written and still keeps.
@@ -149,7 +154,9 @@ impl SavedView {
             if ViewKey::new(&header.specification, self.file.get_partition(), erasure_count)
                 != ViewKey::new(&view.specification, view.partition, view.erasure_count)
             {
-                return Err(SqlError::internal("the file belongs to another view with the same hash"));
+                return Err(SqlError::internal(
+                    "the file belongs to another view with the same hash",
+                ));
             }
             if header.needs_all_slopes {
                 view.require_all_slopes();

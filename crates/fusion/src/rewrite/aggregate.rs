@@ -122,7 +122,9 @@ impl Rewriter<'_> {
         let max_group_count = max_fraction * self.context.estimate_row_count(input);
         if !pipeline.can_group_by(&outputs)
             || outputs.len() + hidden_key_count > PartialAggregator::MAX_KEY_COUNT
-            || outputs[leaf_keys.len()..].iter().any(|key| !outputs[..leaf_keys.len()].contains(key))
+            || outputs[leaf_keys.len()..]
+                .iter()
+                .any(|key| !outputs[..leaf_keys.len()].contains(key))
                 && !self.options.is_semi_join_forced
                 && self.estimate_partial_groups(input, &leaf_distinct_counts) > max_group_count
         {
@@ -258,9 +260,13 @@ fn translate_aggregate(call: &Expr, keys: &[&Expr], schema: &DFSchema) -> Option
         "count" => Some(AggregateFunction::Count),
         "sum" if is_number => Some(AggregateFunction::Sum),
         // It restores the sign of a zero key. Unlike a maximum, the rows of a group can be subtracted.
-        "max" if data_type.is_floating()
-            && call.params.filter.is_none()
-            && keys.iter().any(|&key| key.clone().unalias() == argument) => None,
+        "max"
+            if data_type.is_floating()
+                && call.params.filter.is_none()
+                && keys.iter().any(|&key| key.clone().unalias() == argument) =>
+        {
+            None
+        }
         "min" | "bool_and" if is_ordered => Some(AggregateFunction::Min),
         "max" | "bool_or" if is_ordered => Some(AggregateFunction::Max),
         "min" | "max" | "bit_and" | "bit_or" => None,
