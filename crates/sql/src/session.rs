@@ -12,6 +12,7 @@ use crate::functions::result_size::register_checked_functions;
 use crate::functions::sorted_list::ARRAY_AGG;
 use crate::functions::statistics::register_statistics;
 use crate::functions::sum::SUM;
+use crate::functions::text_search::register_search_functions;
 use crate::functions::window_aggregate::build_window_aggregate;
 use crate::optimizer::{list_optimizer_rules, list_physical_rules};
 
@@ -39,6 +40,7 @@ fn create_session_state() -> datafusion::common::Result<SessionState> {
     }
     register_concatenations(&mut state)?;
     register_checked_functions(&mut state)?;
+    register_search_functions(&mut state)?;
     register_statistics(&mut state)?;
     state.register_udaf(SUM.clone())?;
     state.register_udaf(ARRAY_AGG.clone())?;

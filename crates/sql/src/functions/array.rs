@@ -1,6 +1,7 @@
 //! The functions of arrays for which DataFusion's treat NULL differently from PostgreSQL's.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 
 use arrow::array::{Array, ArrayRef, AsArray, new_empty_array};
 use arrow::datatypes::DataType;
@@ -79,6 +80,7 @@ fn compute_value(name: &str, arguments: &[ScalarValue]) -> Result<Option<ScalarV
         }
         ("@>" | "&&", [array, other]) => {
             let (elements, mut others) = (list_elements(array)?, list_elements(other)?.into_iter());
+            let elements: HashSet<_> = elements.iter().collect();
             let is_member = |value: ScalarValue| !value.is_null() && elements.contains(&value);
             (!other.is_null()).then(|| {
                 if name == "@>" { others.all(is_member) } else { others.any(is_member) }.into()

@@ -4,7 +4,7 @@
 //! So a member of either is a slice of its text, and no function builds a tree.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use bigdecimal::BigDecimal;
 use itertools::Itertools;
@@ -309,22 +309,32 @@ fn contains_value(outer: &str, inner: &str) -> bool {
     }
 }
 
+/// Iterates over the whole of the `jsonb` and over its keys or elements.
+fn list_key_candidates(json: &str) -> impl Iterator<Item = &str> {
+    let step = if json.starts_with('{') { 2 } else { 1 };
+    std::iter::once(json).chain(split_members(json).step_by(step))
+}
+
 /// Returns whether `name` is a key or a string element of the `jsonb`, or the whole of it.
 fn has_key(json: &str, name: &str) -> SqlResult<bool> {
     let key = encode_string(name);
-    let step = if json.starts_with('{') { 2 } else { 1 };
-    Ok(json == key || split_members(json).step_by(step).any(|member| member == key))
+    Ok(list_key_candidates(json).any(|candidate| candidate == key))
+}
+
+/// Returns the JSON form of each string in `array_text`, the text of an array.
+pub(super) fn encode_keys(array_text: &str) -> SqlResult<HashSet<String>> {
+    Ok(parse_elements(array_text)?.iter().flatten().map(|name| encode_string(name)).collect())
 }
 
 /// `(jsonb, text of an array of keys, needs all)`.
 fn test_keys(row: &Arguments) -> SqlResult<Value> {
     let needs_all = matches!(row.get_value(2), Value::Boolean(true));
-    for name in parse_elements(row.get_text(1))?.into_iter().flatten() {
-        if has_key(row.get_text(0), &name)? != needs_all {
-            return Ok(Value::Boolean(!needs_all));
-        }
-    }
-    Ok(Value::Boolean(needs_all))
+    let mut missing_keys = encode_keys(row.get_text(1))?;
+    let mut candidates = list_key_candidates(row.get_text(0));
+    let is_satisfied = (needs_all && missing_keys.is_empty())
+        || candidates
+            .any(|key| missing_keys.remove(key) && (!needs_all || missing_keys.is_empty()));
+    Ok(Value::Boolean(is_satisfied))
 }
 
 /// Returns bytes that compare as PostgreSQL compares the `jsonb`.

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use super::builtin::{Arguments, declare_builtins};
-use super::json::{encode_string, is_scalar, parse_json, require_kind, split_members};
+use super::json::{encode_keys, encode_string, is_scalar, parse_json, require_kind, split_members};
 use crate::parse_elements;
 
 declare_builtins! {
@@ -59,13 +59,9 @@ fn concatenate_values(row: &Arguments) -> SqlResult<Value> {
 fn delete_keys(row: &Arguments) -> SqlResult<Value> {
     let json = row.get_text(0);
     refuse_scalar(json)?;
-    let keys = parse_elements(row.get_text(1))?
-        .iter()
-        .flatten()
-        .map(|key| encode_string(key))
-        .collect_vec();
+    let keys = encode_keys(row.get_text(1))?;
     let mut members = list_members(json);
-    members.retain(|(key, value)| keys.iter().all(|deleted| deleted != key.unwrap_or(value)));
+    members.retain(|(key, value)| !keys.contains(key.unwrap_or(value)));
     parse_json(ColumnType::Jsonb, &join_members(json.starts_with('{'), &members))
 }
 

@@ -40,6 +40,7 @@ pub(crate) mod sum;
 mod template_input;
 mod temporal;
 pub(crate) mod temporal_cast;
+pub(crate) mod text_search;
 pub(crate) mod truncation;
 pub(crate) mod window_aggregate;
 

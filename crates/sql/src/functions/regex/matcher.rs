@@ -20,7 +20,11 @@ use rumordb_types::{SqlError, SqlResult};
 use smallvec::SmallVec;
 
 use super::translation::build_syntax_error;
+use crate::check_cancellation;
 use crate::functions::result_size::ResultSize;
+
+/// The search in a longer text checks for cancellation before each of its passes.
+pub(super) const MAX_UNCANCELLABLE_LENGTH: usize = 256;
 
 /// Bounds the recursion over a concatenation, and the memory of its automata.
 const MAX_PART_COUNT: usize = 250;
@@ -28,7 +32,8 @@ const MAX_PART_COUNT: usize = 250;
 /// Admits `\w{255}`, the largest class with the highest count that PostgreSQL allows.
 const MAX_REGEX_BYTES: usize = 32 << 20;
 
-/// A compiled pattern.
+/// A compiled pattern. It finds no further match in a long text once the task is cancelled, so a
+/// caller must check for that before it uses a result.
 pub(super) struct Matcher {
     /// Finds the start of a match.
     regex: Regex,
@@ -123,7 +128,7 @@ impl Part {
     fn list_ends(&self, text: &str, span: Range<usize>) -> impl Iterator<Item = usize> {
         let input = Input::new(text).span(span).anchored(Anchored::Yes);
         if self.automaton.get_nfa().look_set_any().contains_word_unicode() && !text.is_ascii() {
-            return Either::Left(self.list_ends_by_nfa(input).into_iter().rev());
+            return Either::Left(self.list_ends_by_nfa(text, input).into_iter().rev());
         }
         const FAILURE_CAUSE: &str = "the text has no quit bytes, and cache resets have no limit";
         let (automaton, mut cache) = (&self.automaton, self.cache.borrow_mut());
@@ -151,7 +156,7 @@ impl Part {
     }
 
     /// Returns the ends in descending order. A DFA cannot find word boundaries outside ASCII.
-    fn list_ends_by_nfa(&self, mut input: Input) -> Vec<usize> {
+    fn list_ends_by_nfa(&self, text: &str, mut input: Input) -> Vec<usize> {
         let builder =
             PikeVM::builder().configure(PikeVM::config().match_kind(MatchKind::All)).clone();
         let automaton = builder.build_from_nfa(self.automaton.get_nfa().clone());
@@ -159,7 +164,7 @@ impl Part {
         let (mut cache, mut ends) = (automaton.create_cache(), Vec::new());
         while let Some(longest) = automaton.find(&mut cache, input.clone()) {
             ends.push(longest.end());
-            if longest.is_empty() {
+            if longest.is_empty() || is_search_cancelled(text) {
                 break;
             }
             input.set_end(longest.end() - 1);
@@ -168,7 +173,7 @@ impl Part {
     }
 
     fn matches_span(&self, text: &str, span: Range<usize>) -> bool {
-        self.list_ends(text, span.clone()).last() == Some(span.end)
+        !is_search_cancelled(text) && self.list_ends(text, span.clone()).last() == Some(span.end)
     }
 
     /// Returns the preferred one of the ends in `span` that satisfy `is_valid`.
@@ -178,6 +183,9 @@ impl Part {
         span: Range<usize>,
         is_valid: impl Fn(&usize) -> bool,
     ) -> Option<usize> {
+        if is_search_cancelled(text) {
+            return None;
+        }
         let mut ends = self.list_ends(text, span);
         if self.is_greedy {
             SmallVec::<[_; 64]>::from_iter(ends).into_iter().rfind(is_valid)
@@ -227,6 +235,10 @@ impl Part {
         };
         last_part.assign_groups(text, span, groups)
     }
+}
+
+fn is_search_cancelled(text: &str) -> bool {
+    text.len() > MAX_UNCANCELLABLE_LENGTH && check_cancellation().is_err()
 }
 
 /// The quantifiers and groups of a sequence of nodes.

@@ -15,9 +15,14 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use rumordb_types::{SqlResult, Value};
 
-use self::matcher::Matcher;
+use self::matcher::{MAX_UNCANCELLABLE_LENGTH, Matcher};
 use super::builtin::declare_builtins;
 use super::result_size::ResultSize;
+use crate::cancellation::{check_cancellation, run_blocking};
+
+/// The sum of the squared text lengths of a batch above which the other tasks of its thread move to
+/// another one. Each match can take a pass over its text.
+const MAX_BLOCKING_COST: usize = 1 << 30;
 
 /// The largest matcher that a thread keeps for its next batch, in bytes.
 const MAX_RETAINED_SIZE: usize = 256 << 10;
@@ -120,9 +125,16 @@ fn map_rows<'a, T>(
         let Some((text, pattern)) = text.zip(pattern) else { return Ok(None) };
         let previous = compiled.take().filter(|matcher| matcher.get_pattern() == pattern);
         let matcher = previous.map_or_else(|| Matcher::new(pattern).map(Box::new), Ok)?;
-        Ok(compute(row, text, compiled.insert(matcher)))
+        let result = compute(row, text, compiled.insert(matcher));
+        if text.len() > MAX_UNCANCELLABLE_LENGTH {
+            check_cancellation()?;
+        }
+        Ok(result)
     };
-    let results = texts.iter().zip(patterns).enumerate().map(compute_row).collect();
+    let compute_rows = || texts.iter().zip(patterns).enumerate().map(compute_row).collect();
+    let cost: usize = texts.offsets().lengths().map(|length| length * length).sum();
+    let results =
+        if cost > MAX_BLOCKING_COST { run_blocking(compute_rows) } else { compute_rows() };
     LAST_MATCHER.set(compiled.filter(|matcher| matcher.count_bytes() <= MAX_RETAINED_SIZE));
     results
 }
