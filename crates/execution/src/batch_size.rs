@@ -98,10 +98,12 @@ pub struct RowSizes {
 }
 
 impl RowSizes {
+    /// Returns the sizes of `row_count` rows without columns.
     pub fn new(row_count: usize) -> Self {
         Self { row_count, sizes: Vec::new() }
     }
 
+    /// Adds a column whose values have `value_sizes` bytes.
     pub fn add_column(&mut self, value_sizes: impl Iterator<Item = usize>) {
         self.sizes.resize(self.row_count, 0);
         self.sizes.iter_mut().zip(value_sizes).for_each(|(size, value_size)| *size += value_size);

@@ -50,7 +50,7 @@ mod window;
 
 pub use admission::{ProcessMemory, ResourceShare};
 pub use batch::{build_batch, wrap_stream};
-pub use batch_size::{evaluate_expression, has_variable_size};
+pub use batch_size::{RowSizes, evaluate_expression, has_variable_size, list_byte_offsets};
 pub use coordinator::ResultStream;
 pub use environment::TaskEnvironment;
 pub use exchange::{ExchangeReadExec, SplitFilter, hash_keys};

@@ -163,6 +163,16 @@ async fn run_worker(task: &ScanTask, schema: SchemaRef, mut sender: BatchSender)
             task.environment.add_rows_scanned(scan.count_rows_of(vector_indices) as u64);
             let mut batches = Batches::new(vector_indices, scan.program.get_steps());
             while batches.select_batch(&mut reader)? {
+                if let Some((selection, slices)) = reader.split_joined_rows()? {
+                    for slice in slices {
+                        reader
+                            .select_slice(&selection, slice.offset..slice.offset + slice.row_count);
+                        sink.add_rows(&mut reader)?;
+                        send_batches(sink.as_mut(), &mut sender).await?;
+                        time_slice.yield_if_expired().await;
+                    }
+                    continue;
+                }
                 sink.add_rows(&mut reader)?;
                 send_batches(sink.as_mut(), &mut sender).await?;
                 // A vector has a batch for each match of its keys.

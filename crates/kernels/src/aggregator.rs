@@ -69,9 +69,13 @@ impl Groups {
     /// Iterates over consecutive pieces of at most `max_group_count` groups.
     pub fn split_groups(&self, max_group_count: usize) -> impl Iterator<Item = Self> {
         (0..self.group_count).step_by(max_group_count).map(move |start| {
-            let length = max_group_count.min(self.group_count - start);
-            self.map_vectors(length, |values| values.slice_values(start, length))
+            self.slice_groups(start, max_group_count.min(self.group_count - start))
         })
+    }
+
+    /// Returns `length` groups from the index `start` on.
+    pub fn slice_groups(&self, start: usize, length: usize) -> Self {
+        self.map_vectors(length, |values| values.slice_values(start, length))
     }
 
     /// Returns the size of the buffers, without the dictionaries.

@@ -70,11 +70,9 @@ impl Call {
     }
 
     fn apply_function(&self, operands: &[Values], row_count: usize) -> SqlResult<ArrayRef> {
-        let convert_operand = |&index: &usize| operands[index].to_array(&self.operands[index].1);
-        self.function.apply_to_arrays(
-            self.function.inputs.iter().map(convert_operand).try_collect()?,
-            row_count,
-        )
+        let get_input = |&index: &usize| (operands[index].clone(), Some(&self.operands[index].1));
+        let inputs = self.function.inputs.iter().map(get_input).collect_vec();
+        self.function.apply_to_values(&inputs, row_count)
     }
 
     fn evaluate_operands(

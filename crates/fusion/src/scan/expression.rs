@@ -16,9 +16,9 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::PhysicalExpr;
 use itertools::Itertools;
-use rumordb_execution::{build_batch, evaluate_expression};
+use rumordb_execution::{RowSizes, build_batch, evaluate_expression};
 use rumordb_kernels::{DecimalVector, GroupKey, IntegerVector};
-use rumordb_sql::convert_error;
+use rumordb_sql::{RowSlice, compute_in_slices, convert_error, wrap_error};
 use rumordb_types::SqlResult;
 
 use super::call::Call;
@@ -99,8 +99,51 @@ impl ArrowExpression {
 
     /// The inputs must be the columns of `reader`.
     pub fn evaluate_array(&self, reader: &mut VectorReader) -> SqlResult<ArrayRef> {
-        let arrays = self.inputs.iter().map(|&column| reader.read_array(column)).try_collect()?;
-        self.apply_to_arrays(arrays, reader.get_row_count())
+        let (program, row_count) = (&reader.get_scan().program, reader.get_row_count());
+        let read_input = |&column: &usize| match program.find_lookup_encoding(column) {
+            Some(encoding) => {
+                Ok((Values::from_vector(reader.read_vector(column)?, encoding), Some(encoding)))
+            }
+            None => SqlResult::Ok((Values::Array(reader.read_array(column)?), None)),
+        };
+        let inputs: Vec<_> = self.inputs.iter().map(read_input).try_collect()?;
+        self.apply_to_values(&inputs, row_count)
+    }
+
+    /// `inputs` has the values of each of `self.inputs`, and the encoding of each vector. Long
+    /// interned values are decoded for one slice of the rows at a time.
+    pub(super) fn apply_to_values(
+        &self,
+        inputs: &[(Values, Option<&Encoding>)],
+        row_count: usize,
+    ) -> SqlResult<ArrayRef> {
+        let mut sizes = RowSizes::new(row_count);
+        for input in inputs {
+            if let (Values::Vector(ids), Some(encoding)) = input {
+                encoding.add_value_sizes(&ids.unscaled, &mut sizes);
+            }
+        }
+        let apply_to_slice = |RowSlice { offset, row_count: length, .. }| {
+            let decode_input = |input: &(Values, Option<&Encoding>)| match input {
+                (Values::Array(array), _) => Ok(array.slice(offset, length)),
+                (values, Some(encoding)) if length == row_count => values.to_array(encoding),
+                (Values::Vector(vector), Some(encoding)) => {
+                    let unscaled = vector.unscaled.slice_values(offset, length);
+                    Values::Vector(DecimalVector { unscaled, ..*vector }).to_array(encoding)
+                }
+                (_, None) => unreachable!("a vector has an encoding"),
+            };
+            self.apply_to_arrays(inputs.iter().map(decode_input).try_collect()?, length)
+        };
+        match sizes.split_rows()[..] {
+            [slice] => apply_to_slice(slice),
+            ref slices => {
+                let compute_slice =
+                    |slice| apply_to_slice(slice).map(Into::into).map_err(wrap_error);
+                let results = compute_in_slices(slices, compute_slice);
+                results.and_then(|results| results.into_array(row_count)).map_err(convert_error)
+            }
+        }
     }
 
     /// `arrays` has the values of each of `self.inputs`.

@@ -121,6 +121,11 @@ impl Program {
         compile_all().map_err(convert_error)
     }
 
+    /// Returns the encoding of the input column `index`, unless that is a stored column.
+    pub(super) fn find_lookup_encoding(&self, index: usize) -> Option<&Encoding> {
+        Some(&self.lookup_columns[index.checked_sub(self.table.columns.len())?].2)
+    }
+
     /// Returns the range of all steps.
     pub fn get_steps(&self) -> Range<usize> {
         0..self.steps.len()

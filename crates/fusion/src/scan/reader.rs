@@ -11,11 +11,13 @@ use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, new_null_array}
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::filter;
 use itertools::Itertools;
+use rumordb_execution::RowSizes;
 use rumordb_kernels::{
     GroupKey, IntegerVector, count_set_bits, expand_bits, filter_bits, filter_values,
     list_set_bits, map_values,
 };
 use rumordb_segment::{ColumnCursor, OffsetFrame, VECTOR_SIZE};
+use rumordb_sql::RowSlice;
 use rumordb_types::{SqlError, SqlResult};
 
 use self::lookups::{Expansion, LookupState};
@@ -52,6 +54,14 @@ enum Selection {
     Vector(usize, Option<BooleanBuffer>),
     /// Ascending indices in the segment.
     Rows(ScalarBuffer<u32>),
+}
+
+/// The selected rows of a [`VectorReader`], of which it can select one slice after another.
+pub(crate) struct SavedSelection {
+    selection: Selection,
+    row_count: usize,
+    match_rows: Vec<Option<ScalarBuffer<u32>>>,
+    stored_columns: Vec<Option<IntegerVector>>,
 }
 
 #[derive(Default)]
@@ -171,22 +181,53 @@ impl<'a> VectorReader<'a> {
             return result;
         };
         let slice_length = row_count.div_ceil(size.div_ceil(SLICE_SIZE));
-        let (selection, match_rows) = (self.selection.clone(), self.expansion.match_rows.clone());
-        let stored_columns =
-            self.columns.iter().map(|column| column.selected_stored.clone()).collect_vec();
-        for slice_index in 0..row_count.div_ceil(slice_length) {
+        let saved = self.save_selection();
+        for start in (0..row_count).step_by(slice_length) {
             rumordb_sql::check_cancellation()?;
-            let is_in_slice = |row| row / slice_length == slice_index;
-            self.retain_rows(&BooleanBuffer::collect_bool(row_count, is_in_slice));
+            self.select_slice(&saved, start..start + slice_length);
             self.visit_slices(visit)?;
-            for (column, stored) in self.columns.iter_mut().zip(&stored_columns) {
-                column.selected_stored.clone_from(stored);
-            }
-            (self.selection, self.selected_row_count) = (selection.clone(), row_count);
-            self.expansion.match_rows.clone_from(&match_rows);
-            self.clear_selected_values();
         }
+        self.select_slice(&saved, 0..row_count);
         Ok(())
+    }
+
+    /// Divides the selected rows, which have passed all steps, by the size of the values that their
+    /// lookups return. Returns `None` if those are small.
+    pub fn split_joined_rows(&mut self) -> SqlResult<Option<(SavedSelection, Vec<RowSlice>)>> {
+        let (program, row_count) = (&self.scan.program, self.get_row_count());
+        let mut sizes = None;
+        for (index, (.., encoding)) in program.lookup_columns.iter().enumerate() {
+            if encoding.may_decode_large_array(row_count) {
+                let ids = self.read_vector(program.table.columns.len() + index)?;
+                encoding.add_value_sizes(&ids, sizes.get_or_insert(RowSizes::new(row_count)));
+            }
+        }
+        let slices = sizes.map(RowSizes::split_rows).filter(|slices| slices.len() > 1);
+        Ok(slices.map(|slices| (self.save_selection(), slices)))
+    }
+
+    fn save_selection(&self) -> SavedSelection {
+        SavedSelection {
+            selection: self.selection.clone(),
+            row_count: self.get_row_count(),
+            match_rows: self.expansion.match_rows.clone(),
+            stored_columns: self
+                .columns
+                .iter()
+                .map(|column| column.selected_stored.clone())
+                .collect(),
+        }
+    }
+
+    /// Selects those rows of `saved` whose indices are in `range`.
+    pub fn select_slice(&mut self, saved: &SavedSelection, range: Range<usize>) {
+        for (column, stored) in self.columns.iter_mut().zip(&saved.stored_columns) {
+            column.selected_stored.clone_from(stored);
+        }
+        self.selection = saved.selection.clone();
+        self.expansion.match_rows.clone_from(&saved.match_rows);
+        self.clear_selected_values();
+        self.retain_rows(&BooleanBuffer::collect_bool(saved.row_count, |row| range.contains(&row)));
     }
 
     pub fn get_scan(&self) -> &'a SegmentScan {
@@ -291,10 +332,10 @@ impl<'a> VectorReader<'a> {
 
     pub(super) fn read_array(&mut self, index: usize) -> SqlResult<ArrayRef> {
         let program = &self.scan.program;
-        let Some(definition) = program.table.columns.get(index) else {
-            let (.., encoding) = &program.lookup_columns[index - program.table.columns.len()];
+        if let Some(encoding) = program.find_lookup_encoding(index) {
             return encoding.decode_vector(&self.read_vector(index)?);
-        };
+        }
+        let definition = &program.table.columns[index];
         let (data_type, selection) = (definition.column_type.to_arrow(), self.selection.clone());
         match (self.scan.get_column(index), self.open_cursor(index)) {
             (Some(column), _) if column.has_integer_values() => {

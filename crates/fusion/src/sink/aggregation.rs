@@ -9,8 +9,9 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_execution::build_batch;
+use rumordb_execution::{RowSizes, build_batch};
 use rumordb_kernels::{Aggregator, GroupKey, Groups, Merging, SharedGroups};
+use rumordb_sql::RowSlice;
 use rumordb_types::SqlResult;
 
 use super::arguments::AggregateArguments;
@@ -54,13 +55,30 @@ pub(super) struct AggregationSink<'a> {
     schema: SchemaRef,
     aggregator: Aggregator,
     memory: GroupMemory,
+    /// The slices of the groups that `aggregator` has emitted last, in reverse order.
+    output_slices: Vec<Groups>,
 }
 
 impl<'a> AggregationSink<'a> {
     pub fn new(program: &'a Aggregation, schema: SchemaRef, memory: GroupMemory) -> Self {
         let max_slot_count = memory.byte_limit / (16 * (1 + program.function_count));
         let aggregator = Aggregator::new(program.groups.clone(), max_slot_count as u32);
-        Self { program, schema, aggregator, memory }
+        Self { program, schema, aggregator, memory, output_slices: Vec::new() }
+    }
+
+    /// Divides `groups` by the size of their decoded keys, and returns the slices in reverse order.
+    fn split_groups(&self, groups: Groups) -> Vec<Groups> {
+        let mut sizes = RowSizes::new(groups.group_count);
+        for (key, values) in self.program.keys.iter().zip(&groups.keys) {
+            if key.encoding.may_decode_large_array(groups.group_count) {
+                key.encoding.add_value_sizes(&values.decode_values(), &mut sizes);
+            }
+        }
+        let slice_groups = |slice: &RowSlice| groups.slice_groups(slice.offset, slice.row_count);
+        match &sizes.split_rows()[..] {
+            [_] => vec![groups],
+            slices => slices.iter().rev().map(slice_groups).collect(),
+        }
     }
 
     fn convert_groups(&self, groups: &Groups) -> SqlResult<RecordBatch> {
@@ -115,7 +133,12 @@ impl Sink for AggregationSink<'_> {
     }
 
     fn take_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
-        self.aggregator.take_groups()?.map(|groups| self.convert_groups(&groups)).transpose()
+        if self.output_slices.is_empty()
+            && let Some(groups) = self.aggregator.take_groups()?
+        {
+            self.output_slices = self.split_groups(groups);
+        }
+        self.output_slices.pop().map(|groups| self.convert_groups(&groups)).transpose()
     }
 }
 

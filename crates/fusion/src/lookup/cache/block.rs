@@ -130,7 +130,7 @@ impl EntryValues {
             if let Encoding::Interned(shared) = &column.encoding
                 && column.encoding.count_values() > Some(self.matches.len())
             {
-                let array = shared.lock().0.decode_ids(values)?;
+                let array = shared.interner.lock().0.decode_ids(values)?;
                 let encoding = Encoding::create_interned(array.data_type(), pool)?;
                 *values = encoding.encode_array(&array)?;
                 *column = Arc::new(CachedColumn {
