@@ -4,6 +4,7 @@ use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::{self, AssignmentTarget, Expr};
 use itertools::Itertools;
 use rumordb_sql::TimeZone;
+use rumordb_types::provenance::measure_heap_size;
 use rumordb_types::{
     Assignment, AssignmentAction, ColumnType, SqlError, SqlResult, SqlState, TableSchema, Value,
 };
@@ -183,6 +184,29 @@ impl AssignmentPlan {
         bindings: &Bindings,
     ) -> SqlResult<Option<Vec<Assignment>>> {
         plans.iter().map(|plan| plan.bind_directly(schema, bindings)).collect()
+    }
+
+    /// Returns the bytes of the assignments of `plans` to one row, without the texts that depend on that row.
+    pub fn measure_list(plans: &[Self], schema: &TableSchema, bindings: &Bindings) -> usize {
+        let measure_constant = |plan: &Self| match &plan.value {
+            AssignedValue::Constant(Operand::Excluded(..) | Operand::NextId) => None,
+            AssignedValue::Constant(operand) => {
+                let value = operand.evaluate_for_column(bindings, schema, plan.column);
+                value.ok().as_ref().map(measure_heap_size)
+            }
+            _ => None,
+        };
+        let constant_size: usize = plans.iter().filter_map(measure_constant).sum();
+        plans.len() * size_of::<Assignment>() + constant_size
+    }
+
+    /// Returns the bytes of the texts that `plans` copy from `excluded_row`.
+    pub fn measure_excluded_texts(plans: &[Self], excluded_row: &[Value]) -> usize {
+        let measure_text = |operand: &Operand| match *operand {
+            Operand::Excluded(column, _) => measure_heap_size(&excluded_row[column]),
+            _ => 0,
+        };
+        plans.iter().filter_map(Self::get_operand).map(measure_text).sum()
     }
 
     /// Returns the assignments to `old_row`, given the `computed` value of each expression of `plans`.

@@ -320,6 +320,17 @@ fn plan_values(
     }
     let defaults: Vec<_> =
         (0..column_count).map(|column| get_default_expression(table, column)).try_collect()?;
+    let measure_default = |column: usize| {
+        let definition = table.definition.columns.get(column);
+        definition.and_then(|definition| definition.default.as_ref()).map_or(0, String::len)
+    };
+    let all_defaults_size: usize = (0..column_count).map(measure_default).sum();
+    let measure_row_defaults = |row: &&[Expr]| {
+        let supplied =
+            targets.iter().zip(*row).filter(|(_, value)| !syntax::is_default_keyword(value));
+        all_defaults_size - supplied.map(|(&column, _)| measure_default(column)).sum::<usize>()
+    };
+    let _allocation = rumordb_sql::check_allocation(rows.iter().map(measure_row_defaults).sum())?;
     let mut expressions = Vec::new();
     let plan_row = |row: &&[Expr]| {
         let mut values = defaults.iter().collect_vec();

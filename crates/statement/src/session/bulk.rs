@@ -35,6 +35,8 @@ pub(super) const MIN_BULK_ROW_COUNT: usize = 10_000;
 const BLOCK_INPUT_BYTES: usize = 448 << 20;
 /// A batch exists as received, as converted, and as divided among the partitions.
 const BATCH_COPY_COUNT: usize = 3;
+/// The bytes that the conversion of one slice of a batch may add before they are reserved.
+const MAX_ADDED_BYTES: usize = 2 << 20;
 
 /// The rows that one statement has received so far.
 #[derive(Default)]
@@ -104,7 +106,7 @@ impl Session {
             Some(_) => BLOCK_INPUT_BYTES.min(self.node.replication.get_max_commit_size() / 2),
             None => BLOCK_INPUT_BYTES,
         };
-        let mut batches = slice_for_defaults(&mapping, batches);
+        let mut batches = slice_batches(batches, measure_default_columns(&mapping));
         let (mut pending, mut row_count) = (PendingRows::default(), 0);
         while let Some(batch) = batches.try_next().await? {
             wait_for_free_memory(&self.node, measure_batch(&batch)).await?;
@@ -132,9 +134,14 @@ impl Session {
             self.commit_blocks(&mapping, &mut pending, generation).await?;
             return Ok(row_count);
         }
+        let row_bytes = row_count * measure_null_row(&mapping.table.schema);
         let is_small = pending.blocks.is_empty()
             && row_count < MIN_BULK_ROW_COUNT
-            && self.check_statement_fits_commit(pending.batch_byte_count).is_ok();
+            && self.check_statement_fits_commit(pending.batch_byte_count).is_ok()
+            && self.node.replication.check_commit_size(row_bytes).is_ok()
+            && (pending.reservation)
+                .resize_buffer(&self.node, row_bytes.max(pending.batch_byte_count))
+                .is_ok();
         let body = if is_small {
             let batches = pending.batches;
             let build_operations = move || {
@@ -165,7 +172,7 @@ impl Session {
         mapping: Arc<ColumnMapping>,
         batches: BatchStream,
     ) -> SqlResult<Vec<Row>> {
-        let mut batches = slice_for_defaults(&mapping, batches);
+        let mut batches = slice_batches(batches, measure_complete_row(&mapping));
         let (mut rows, mut reservation, mut byte_count) = (Vec::new(), Reservation::default(), 0);
         while let Some(batch) = batches.try_next().await? {
             let batch = self.complete_batch(&mapping, batch, rows.len()).await?;
@@ -308,10 +315,28 @@ fn measure_defaults(mapping: &ColumnMapping) -> usize {
     columns.filter_map(|column| column.default.as_ref()).map(String::len).sum()
 }
 
-/// Divides each of `batches` that its defaults would make large.
-fn slice_for_defaults(mapping: &ColumnMapping, batches: BatchStream) -> BatchStream {
-    const MAX_ADDED_BYTES: usize = 2 << 20;
-    let row_limit = MAX_ADDED_BYTES.div_ceil(measure_defaults(mapping).max(1));
+/// Returns the bytes that the omitted columns of `mapping` add to a row of a batch, also if they are NULL.
+fn measure_default_columns(mapping: &ColumnMapping) -> usize {
+    let measure_column = |(column, _): &(usize, Cell)| {
+        let data_type = mapping.table.schema.columns[*column].column_type.to_arrow();
+        data_type.primitive_width().unwrap_or(size_of::<i32>())
+    };
+    measure_defaults(mapping) + mapping.defaults.iter().map(measure_column).sum::<usize>()
+}
+
+/// Returns the bytes of a [`Row`] of `mapping` with its defaults, without the texts of its input.
+pub(super) fn measure_complete_row(mapping: &ColumnMapping) -> usize {
+    measure_null_row(&mapping.table.schema) + measure_defaults(mapping)
+}
+
+/// Returns the bytes of a [`Row`] of `schema` without its texts.
+pub(super) fn measure_null_row(schema: &TableSchema) -> usize {
+    schema.columns.len() * size_of::<Value>()
+}
+
+/// Divides `batches` for a conversion that adds `added_row_size` bytes to each row.
+pub(super) fn slice_batches(batches: BatchStream, added_row_size: usize) -> BatchStream {
+    let row_limit = MAX_ADDED_BYTES.div_ceil(added_row_size.max(1));
     let slice_batch = move |batch: RecordBatch| {
         let starts = stream::iter((0..batch.num_rows()).step_by(row_limit));
         starts.map(move |start| Ok(batch.slice(start, row_limit.min(batch.num_rows() - start))))

@@ -18,6 +18,7 @@ use rumordb_types::{
 };
 
 use super::Session;
+use super::bulk::measure_complete_row;
 use super::insert::list_default_columns;
 use super::outcome::BatchStream;
 use crate::plan::{ColumnMapping, list_discardable_columns};
@@ -25,6 +26,8 @@ use crate::values::{Row, convert_column_array, extract_key, format_value, read_r
 
 /// The number of rows whose keys one read looks up.
 const ROWS_PER_READ: usize = 8192;
+/// The size of those rows with their defaults, which are not reserved until they are operations.
+const MAX_BYTES_PER_READ: usize = 8 << 20;
 
 impl Session {
     /// Writes `batches`, which have the columns of `mapping`, and returns the number of rows.
@@ -39,9 +42,11 @@ impl Session {
         let (mut row_count, mut earlier_rows) = (0, HashMap::new());
         let find_position = |column| mapping.targets.iter().position(|target| target == column);
         let key_positions = schema.primary_key.iter().filter_map(find_position).collect_vec();
+        let row_limit =
+            ROWS_PER_READ.min(MAX_BYTES_PER_READ.div_ceil(measure_complete_row(mapping)));
         while let Some(batch) = batches.try_next().await? {
-            for start in (0..batch.num_rows()).step_by(ROWS_PER_READ) {
-                let batch = batch.slice(start, ROWS_PER_READ.min(batch.num_rows() - start));
+            for start in (0..batch.num_rows()).step_by(row_limit) {
+                let batch = batch.slice(start, row_limit.min(batch.num_rows() - start));
                 let arrays = mapping.targets.iter().zip(batch.columns()).map(|(&column, array)| {
                     convert_column_array(schema, column, array, Some(row_count + 1), zone)
                 });

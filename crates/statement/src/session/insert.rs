@@ -208,12 +208,15 @@ impl Session {
             }
         };
         let mut values = Vec::with_capacity(rows.len());
+        let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         for (index, cells) in rows.iter().enumerate() {
             let mut row = Vec::with_capacity(cells.len());
             for cell in cells.iter().enumerate() {
                 let locate_error = |error| add_location(error, format_args!("row {}", index + 1));
                 row.push(evaluate_cell(cell).map_err(locate_error)?);
             }
+            byte_count += measure_values(&row);
+            reservation.resize_buffer(&self.node, byte_count)?;
             values.push(row);
             yield_periodically(index).await;
         }
@@ -250,6 +253,17 @@ impl Session {
         let keys = rows.iter().map(|row| extract_key(schema, row)).collect_vec();
         let arguments = &self.append_constants(update.constant_query.as_ref(), arguments).await?;
         let bindings = self.build_bindings(arguments);
+        let mut reservation = Reservation::default();
+        if rows.len() > 1 {
+            let plans = &update.assignments[..];
+            let list_size = AssignmentPlan::measure_list(plans, schema, &bindings);
+            let measure_row =
+                |row: &Row| list_size + AssignmentPlan::measure_excluded_texts(plans, row);
+            // A returned row has another copy of the assigned values.
+            let copy_count = 1 + usize::from(plan.returning.is_some());
+            let byte_count = copy_count * rows.iter().map(measure_row).sum::<usize>();
+            reservation.resize_buffer(&self.node, byte_count)?;
+        }
         // An assignment that is invalid for a row is an error only if that row conflicts.
         let bind_row = |row: &Row| {
             let bindings = Bindings { excluded_row: row, ..bindings.clone() };

@@ -14,7 +14,7 @@ use arrow::row::{RowConverter, SortField};
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rumordb_sql::assign_array_in_zone;
+use rumordb_sql::{assign_array_in_zone, check_allocation};
 use rumordb_transaction::{
     Reservation, apply_assignments, check_transaction_size, measure_operations,
 };
@@ -24,6 +24,7 @@ use rumordb_types::{
     Value,
 };
 
+use super::bulk::{measure_null_row, slice_batches};
 use super::insert::{Writes, yield_periodically};
 use super::table_copy::measure_encoding;
 use super::{Arguments, BatchStream, Outcome, Session};
@@ -172,7 +173,9 @@ impl Session {
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         for (index, row) in rows.into_iter().enumerate() {
             modification.add_row(plan, row, assignments.clone())?;
-            byte_count += measure_operations(&modification.writes.operations[index..]);
+            let Writes { operations, returned_rows } = &modification.writes;
+            byte_count += measure_operations(&operations[index..])
+                + returned_rows.last().map_or(0, |row| measure_values(row));
             self.reserve_statement_memory(&mut reservation, byte_count)?;
             yield_periodically(index).await;
         }
@@ -252,8 +255,10 @@ impl Session {
         let (returned_schema, batches) =
             (plan.build_returned_schema(&rows.columns)?, rows.source.into_stream());
         let schema = returned_schema.clone();
-        let Bindings { transaction_timestamp, time_zone, id_generator, .. } =
-            self.build_bindings(arguments);
+        let bindings = self.build_bindings(arguments);
+        let row_size = measure_null_row(&schema)
+            + AssignmentPlan::measure_list(plan.get_assignments(), &schema, &bindings);
+        let Bindings { transaction_timestamp, time_zone, id_generator, .. } = bindings;
         let (plan, arguments) = (plan.clone(), arguments.clone());
         let batches = if plan.has_join { remove_repeated_keys(&plan, batches) } else { batches };
         let convert_batch = move |batch: &RecordBatch| {
@@ -268,7 +273,7 @@ impl Session {
                 Modification::from_batch(&plan, &schema, &bindings, batch, &dependent_columns)?;
             Ok((part.measure_writes(), part))
         };
-        let mut parts = self.node.convert_stream(batches, convert_batch);
+        let mut parts = self.node.convert_stream(slice_batches(batches, row_size), convert_batch);
         let mut modification = Modification::default();
         let (mut reservation, mut byte_count) = (Reservation::default(), 0);
         let mut encoded_size = 0;
@@ -277,6 +282,9 @@ impl Session {
                 part.map_err(|error| self.classify_memory_error(error, byte_count))?;
             byte_count += size;
             self.reserve_statement_memory(&mut reservation, byte_count)?;
+            // The pool does not count the batches of the query, which are large for a wide table.
+            check_allocation(size)
+                .map_err(|error| self.classify_memory_error(error, byte_count))?;
             encoded_size += measure_encoding(&writes.operations) + measure_encoding(&moved_rows);
             self.check_statement_fits_commit(encoded_size)?;
             modification.writes.operations.extend(writes.operations);
