@@ -242,3 +242,18 @@ def test_write_after_an_own_reload_is_no_conflict(start_cluster, reload):
     for statement in [LOOKUP, *reload, "TABLE orders", UPDATE, "DELETE FROM stock WHERE id = 1"]:
         editor.execute(statement)
     assert fetch_conflicts(editor) == []
+
+
+def test_cursor_counts_for_the_rows_that_it_returns_after_many_other_scans(start_cluster):
+    editor, other = connect_two_clients(start_cluster, f"{SETUP}; {RESET}")
+    editor.execute(
+        "BEGIN; DECLARE items CURSOR FOR SELECT * FROM stock ORDER BY id DESC; FETCH 1 items"
+    )
+    for _ in range(40):
+        editor.execute("SELECT * FROM stock WHERE shelf = 2")
+    editor.execute("FETCH ALL items; COMMIT")
+    editor.execute("INSERT INTO orders VALUES (2, 2)")
+    run_until_visible(other, "UPDATE stock SET quantity = 7 WHERE id = 1")
+    editor.execute("TABLE orders")
+    editor.execute(UPDATE)
+    assert list_lost_values(editor, "quantity") == [7]

@@ -100,6 +100,7 @@ impl Session {
     pub(super) fn discard_client_state(&mut self) {
         self.ddl_history = Default::default();
         self.read_set.reset_session();
+        self.limit_read_set();
         (self.last_cut, self.last_usage, self.backup_layout) = Default::default();
     }
 

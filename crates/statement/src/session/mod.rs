@@ -151,6 +151,7 @@ pub struct Session {
     pub is_in_implicit_block: bool,
     query_reads: Option<Arc<QueryReads>>,
     read_set: ReadSet,
+    read_set_memory: MemoryShare,
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
     notices: Vec<Notice>,
@@ -207,6 +208,7 @@ impl Session {
             is_in_implicit_block: false,
             query_reads: None,
             read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
+            read_set_memory: None,
             message_time: DateTime::UNIX_EPOCH,
             notices: Vec::new(),
             staleness: Default::default(),

@@ -81,6 +81,12 @@ impl Session {
         self.read_set.find_unchecked_source(table.schema.id).map(|_| table.schema.id)
     }
 
+    /// Charges the read set to the node's budget, once the transaction has ended.
+    pub(super) fn limit_read_set(&mut self) {
+        let (budgets, share) = (&self.node.statement_memory, &mut self.read_set_memory);
+        self.read_set.limit_memory(|byte_count| budgets.resize_read_set(share, byte_count));
+    }
+
     /// Records the statement `plan`, if it has added the mutation with `index` to the transaction.
     pub(super) fn record_statement_write(&mut self, plan: &PlanKind, index: usize) {
         // A statement that copies its table adds catalog entries instead of rows.

@@ -26,6 +26,7 @@ const MAX_CONDITION_BYTE_COUNT: usize = 32 << 10;
 pub(super) struct ScanCondition {
     /// Names each column by its index in the table.
     predicate: Expr,
+    byte_count: usize,
     state: Arc<SessionState>,
     compiled_predicate: OnceLock<Option<Arc<dyn PhysicalExpr>>>,
 }
@@ -53,6 +54,7 @@ impl ScanCondition {
         });
         Some(Self {
             predicate: conjunction(conjuncts)?,
+            byte_count: MAX_CONDITION_BYTE_COUNT - free_byte_count,
             state: state.clone(),
             compiled_predicate: OnceLock::new(),
         })
@@ -60,6 +62,10 @@ impl ScanCondition {
 }
 
 impl RowCondition for ScanCondition {
+    fn measure_size(&self) -> usize {
+        self.byte_count * (1 + usize::from(self.compiled_predicate.get().is_some()))
+    }
+
     fn evaluate_rows(&self, schema: &TableSchema, rows: &[Row]) -> Option<Vec<bool>> {
         let names = self.predicate.column_refs().into_iter().map(|column| &column.name);
         let indices: Vec<usize> = names.sorted().map(|name| name.parse()).try_collect().ok()?;

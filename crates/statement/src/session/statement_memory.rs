@@ -1,7 +1,8 @@
 //! The memory of parsed statements, which is many times that of their text.
 //!
 //! Large statements take turns to be parsed, and prepared ones share a budget. Neither uses the pool
-//! of the queries, so that a query cannot make the statement of a write fail.
+//! of the queries, so that a query cannot make the statement of a write fail. What sessions remember of their
+//! statements' results has a budget here too.
 
 use std::sync::Arc;
 
@@ -25,6 +26,8 @@ pub struct StatementMemory {
     parsing: Arc<Semaphore>,
     prepared: Arc<Semaphore>,
     unnamed: Arc<Semaphore>,
+    /// Has half the size of the others.
+    read_sets: Arc<Semaphore>,
     /// The size of each.
     kib_count: usize,
 }
@@ -34,7 +37,8 @@ impl StatementMemory {
     pub fn new(memory_limit: usize) -> Self {
         let kib_count = (memory_limit / 4 / 1024).min(u32::MAX as usize);
         let [parsing, prepared, unnamed] = [(); 3].map(|()| Arc::new(Semaphore::new(kib_count)));
-        Self { parsing, prepared, unnamed, kib_count }
+        let read_sets = Arc::new(Semaphore::new(kib_count / 2));
+        Self { parsing, prepared, unnamed, read_sets, kib_count }
     }
 
     /// Waits until `token_count` tokens may be parsed. A statement above the budget is parsed alone.
@@ -66,6 +70,24 @@ impl StatementMemory {
             return Some(None);
         }
         self.unnamed.clone().try_acquire_many_owned(byte_count.div_ceil(1024) as u32).ok().map(Some)
+    }
+
+    /// Resizes the `share` of a session's read set to `byte_count` bytes, and returns whether there is room.
+    pub(super) fn resize_read_set(&self, share: &mut MemoryShare, byte_count: usize) -> bool {
+        /// The memory of a connection includes a read set of this size.
+        const EXEMPT_BYTES: usize = 32 << 10;
+        let kib_count = byte_count.saturating_sub(EXEMPT_BYTES).div_ceil(1024);
+        let current_count = share.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        if kib_count <= current_count {
+            *share = share.as_mut().and_then(|permit| permit.split(kib_count));
+            return true;
+        }
+        let added =
+            self.read_sets.clone().try_acquire_many_owned((kib_count - current_count) as u32);
+        let Ok(mut added) = added else { return false };
+        share.take().into_iter().for_each(|current| added.merge(current));
+        *share = Some(added);
+        true
     }
 
     /// Reserves `byte_count` bytes for a prepared statement or a portal, or fails with SQLSTATE 53200.

@@ -349,6 +349,7 @@ impl Session {
             self.ddl_history.record_drops(dropped_names, &catalog);
         }
         self.cursors.hold_cursors(holdable_cursors);
+        self.limit_read_set();
         self.settings = ScopedSettings::new(self.settings.on_commit.clone());
         if let Some(mutations) = ddl {
             Box::pin(self.publish_ddl(mutations)).await;
@@ -388,6 +389,7 @@ impl Session {
     fn roll_back_transaction(&mut self) {
         self.cursors.end_transaction();
         (self.transaction, self.scope) = Default::default();
+        self.limit_read_set();
         self.settings = ScopedSettings::new(self.settings.on_rollback.clone());
     }
 

@@ -89,6 +89,18 @@ impl EvictedReads {
         self.0.get(&selection.table).is_some_and(|read| std::ptr::eq(&read.selection, selection))
     }
 
+    pub fn measure_size(&self) -> usize {
+        let measure_read = |read: &MergedRead| {
+            read.selection.measure_size() + read.filter.as_deref().map_or(0, size_of_val)
+        };
+        self.0.values().map(measure_read).sum()
+    }
+
+    /// Makes each merged query count for all rows of its table.
+    pub fn remove_filters(&mut self) {
+        self.0.values_mut().for_each(|read| read.filter = None);
+    }
+
     pub fn list_selections(&self) -> impl Iterator<Item = &Selection> {
         self.0.values().map(|read| &read.selection)
     }

@@ -1,12 +1,13 @@
 //! Tracks what a session has shown to its client, so that a later write of it can be a conflict.
 //!
 //! `selections` remembers queries, with the keys (`scanned_keys`, `omitted_rows`) and columns (`selected_values`) in
-//! their results, and the session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`).
+//! their results, and the session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`, `compaction`).
 //! They can follow a write of their transaction (`trailing_queries`), or precede a copy (`selected_tables`).
 //! `returned_rows` remembers the values of `RETURNING` clauses.
 //! A commit compares what it overwrites with those that may have shown it (`sources`, `comparison`), and names each value that another
 //! session has changed in between (`earlier_reads`).
 
+mod compaction;
 mod comparison;
 mod earlier_reads;
 mod evicted_reads;

@@ -30,6 +30,9 @@ pub(super) struct OwnWrites {
     /// The rows that were written since then.
     recent_rows: Vec<RowId>,
     pub rows: HashMap<RowId, WrittenRow>,
+    /// The average size of the allocations of a row, as of the last measurement, and the writes since then.
+    row_size: usize,
+    unmeasured_write_count: usize,
     /// The tables with rows that `rows` has no room for.
     pub unlisted_tables: HashSet<TableId>,
     /// The commits with such rows, newest first.
@@ -135,6 +138,23 @@ impl WrittenRow {
         commits.into_iter().flatten()
     }
 
+    fn measure_allocations(&self) -> usize {
+        let measure_step = |(_, step): &(CommitId, Step)| match step {
+            Step::Assignment(assignment) => {
+                size_of::<Assignment>()
+                    + measure_values(std::slice::from_ref(assignment.action.get_operand()))
+            }
+            Step::Amount(_) | Step::Unknown => 0,
+        };
+        let measure_value = |value: &DerivedValue| {
+            size_of::<DerivedValue>()
+                + value.steps.capacity() * size_of::<(CommitId, Step)>()
+                + value.steps.iter().map(measure_step).sum::<usize>()
+        };
+        self.set_values.capacity() * size_of::<SetValue>()
+            + self.derived_values.iter().map(measure_value).sum::<usize>()
+    }
+
     fn apply_effect(&mut self, effect: Effect, commit: CommitId) {
         match effect {
             Effect::Set(column) => {
@@ -193,6 +213,7 @@ impl WrittenRow {
 
 impl DerivedValue {
     fn add_step(&mut self, commit: CommitId, step: Step) {
+        self.steps.reserve_exact(1);
         self.steps.push((commit, step));
         if self.steps.len() > MAX_STEP_COUNT {
             let sum_amounts = |(index, pair): (usize, &[(CommitId, Step)])| match pair {
@@ -242,6 +263,7 @@ impl OwnWrites {
 
     /// Records that `commit` has made the writes of `pending`.
     pub fn record_commit(&mut self, pending: PendingWrites, commit: CommitId, now: Duration) {
+        self.unmeasured_write_count += pending.writes.len();
         for (row, effect) in pending.writes {
             let start_time = *self.start_time.get_or_insert(now);
             let is_listed = self.rows.get(&row).is_some_and(|found| found.time >= start_time);
@@ -249,6 +271,10 @@ impl OwnWrites {
             let written = self.rows.entry(row).or_default();
             written.time = now;
             written.apply_effect(effect, commit);
+        }
+        if 4 * self.unmeasured_write_count > self.rows.len() {
+            let byte_count: usize = self.rows.values().map(WrittenRow::measure_allocations).sum();
+            (self.row_size, self.unmeasured_write_count) = (byte_count / self.rows.len().max(1), 0);
         }
         if !pending.unlisted_tables.is_empty() {
             self.start_time.get_or_insert(now);
@@ -263,6 +289,24 @@ impl OwnWrites {
                 *sequences = *sequences.start()..=sequence;
             }
         }
+    }
+
+    pub fn measure_size(&self) -> usize {
+        self.rows.capacity() * size_of::<(RowId, WrittenRow)>()
+            + self.rows.len() * self.row_size
+            + self.recent_rows.capacity() * size_of::<RowId>()
+    }
+
+    /// Forgets all but at most `kept_count` of the latest rows. Those writes then count as another session's.
+    pub fn remove_oldest_rows(&mut self, kept_count: usize) {
+        if let Some(last_index) = self.rows.len().checked_sub(kept_count + 1) {
+            let mut times = Vec::from_iter(self.rows.values().map(|row| row.time));
+            let last_time = *times.select_nth_unstable(last_index).1;
+            self.rows.retain(|_, row| row.time > last_time);
+            self.recent_rows.retain(|row| self.rows.contains_key(row));
+        }
+        self.rows.shrink_to_fit();
+        self.recent_rows.shrink_to_fit();
     }
 
     /// Discards what only applies to the queries so far. Returns the rows that were written since the last call.

@@ -176,6 +176,41 @@ impl ReturnedRows {
         rows.map(|(row, values)| (row.1, values)).collect()
     }
 
+    pub fn measure_size(&self) -> usize {
+        let scan_sizes = self.scans.iter().map(|(_, keys, _)| keys.measure_size());
+        let cut_sizes = self.commits.iter().map(|commit| 32 * commit.commit_cut.iter().len());
+        self.rows.capacity() * size_of::<(RowId, Vec<ReturnedValue>)>()
+            + self.rows.values().map(Vec::capacity).sum::<usize>() * size_of::<ReturnedValue>()
+            + scan_sizes.chain(cut_sizes).sum::<usize>()
+    }
+
+    /// Forgets the later scans. If there are over `max_count` rows, removes them, and returns each with its columns
+    /// and the cut that the first of their commits has read.
+    pub fn take_rows(
+        &mut self,
+        max_count: usize,
+    ) -> Vec<(RowId, Vec<ColumnId>, Arc<VersionVector>)> {
+        for row in self.rows.keys().copied().collect_vec() {
+            self.remove_outdated_values(row);
+        }
+        self.scans = VecDeque::new();
+        self.rows.retain(|_, values| !values.is_empty());
+        let rows = if self.rows.len() > max_count {
+            std::mem::take(&mut self.rows)
+        } else {
+            HashMap::new()
+        };
+        self.rows.shrink_to_fit();
+        let cuts =
+            self.commits.iter().map(|commit| Arc::new(commit.read_cut.clone())).collect_vec();
+        let convert_row = |(row, values): (RowId, Vec<ReturnedValue>)| {
+            let number = values.iter().map(|value| value.commit_number).min()?;
+            let cut = cuts[number + cuts.len() - self.commit_count].clone();
+            Some((row, values.iter().map(|value| value.column).collect(), cut))
+        };
+        rows.into_iter().filter_map(convert_row).collect()
+    }
+
     /// Makes the values of `source` count for its copy `target`, except for the key hashes that are `is_reselected`.
     pub fn move_rows(
         &mut self,
@@ -428,7 +463,9 @@ fn compute_fingerprint(value: &Value) -> Value {
 
 fn add_values(rows: &mut ValuesByRow, row: RowId, values: Vec<ReturnedValue>) {
     remove_columns(rows, row, &values);
-    rows.entry(row).or_default().extend(values);
+    let all = rows.entry(row).or_default();
+    all.reserve_exact(values.len());
+    all.extend(values);
 }
 
 /// Forgets the values of `row` in the columns of `removed`.

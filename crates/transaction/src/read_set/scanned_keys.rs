@@ -34,6 +34,9 @@ const MAX_OWN_WRITE_COUNT: usize = 256;
 pub trait RowCondition: Send + Sync {
     /// Returns whether each of `rows` satisfies the condition, unless that cannot be evaluated.
     fn evaluate_rows(&self, schema: &TableSchema, rows: &[Row]) -> Option<Vec<bool>>;
+
+    /// Returns the approximate size in memory.
+    fn measure_size(&self) -> usize;
 }
 
 /// The rows of one table in the batches that a query has sent to its client so far.
@@ -189,8 +192,11 @@ impl ScannedKeys {
             && self.hashes.lock().is_none()
     }
 
-    /// Returns the key hashes of the result, if they are known.
-    pub(super) fn list_key_hashes(&self) -> Option<Vec<u64>> {
+    /// Returns the key hashes of the result, if they are known, and no open cursor can add others.
+    pub(super) fn list_key_hashes(self: &Arc<Self>) -> Option<Vec<u64>> {
+        if self.is_complete.get() != Some(&true) && Arc::strong_count(self) > 1 {
+            return None;
+        }
         let hashes = self.hashes.lock();
         let hashes =
             hashes.as_ref().filter(|_| self.table_columns == self.values.schema.primary_key)?;
@@ -250,6 +256,21 @@ impl ScannedKeys {
                 Entry::Vacant(_) => self.has_overflow.store(true, Ordering::Relaxed),
             }
         }
+    }
+
+    pub(super) fn measure_size(&self) -> usize {
+        /// An entry of a hash table with its control byte and its share of the free slots.
+        const BYTES_PER_HASH: usize = 11;
+        const BYTES_PER_OWN_WRITE: usize = 256;
+        let hash_count = self.hashes.lock().as_ref().map_or(0, HashSet::capacity)
+            + 2 * self.checked_keys.lock().capacity();
+        let measure_input = |input: &ScanInput| {
+            16 * input.cut.iter().len() + BYTES_PER_OWN_WRITE * input.own_writes.len()
+        };
+        size_of::<Self>()
+            + BYTES_PER_HASH * hash_count
+            + self.input.get().map_or(0, measure_input)
+            + self.condition.as_ref().map_or(0, |condition| condition.measure_size())
     }
 
     fn has_keys(&self) -> bool {

@@ -125,6 +125,12 @@ impl SelectedValues {
         }
     }
 
+    /// Returns the size in memory, with the headers of three allocations.
+    pub(super) fn measure_size(&self) -> usize {
+        let hash_size = self.value_hashes.as_deref().map_or(0, size_of_val);
+        size_of::<Self>() + self.exposures.len() + hash_size + 48
+    }
+
     fn find_index(&self, column: &ColumnDefinition) -> Option<usize> {
         (self.schema.find_column_by_id(column.id))
             .or_else(|| self.schema.find_column_by_name(&column.name))

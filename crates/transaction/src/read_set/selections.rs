@@ -53,8 +53,9 @@ pub(super) struct Selections {
     pub now: Duration,
     /// The queries of single rows. Each has shown a column that the later ones have not.
     pub lookups: HashMap<RowId, Vec<Selection>>,
-    /// The number of the queries in `lookups`.
+    /// The number of the queries in `lookups`, and their size.
     lookup_count: usize,
+    pub lookup_byte_count: usize,
     /// The latest scans of which it can be told whether they have returned a row, oldest first.
     pub keyed_scans: VecDeque<KeyedScan>,
     /// The latest scan of each table in the current run. It is the source of a value that has no other.
@@ -146,18 +147,22 @@ impl Selections {
     /// Records the start of a statement that writes to `target`, if it has one. With `has_writes` its transaction has written before.
     pub fn start_statement(&mut self, target: Option<WriteTarget>, has_writes: bool) {
         if !has_writes {
-            // A commit would have added them.
-            self.record_savepoint_rollback();
-            self.add_deferred_queries();
-            self.has_writing_scan = false;
-            self.recomputed_tables.clear();
-            self.computed_values = HashSet::new();
+            self.end_transaction();
         }
         self.merge_full_scans();
         self.is_statement_writing = target.is_some();
         if let Some(WriteTarget { table, recomputes_values }) = target {
             *self.recomputed_tables.entry(table.schema.id).or_insert(true) &= recomputes_values;
         }
+    }
+
+    /// Discards what belongs to the last transaction. It was rolled back if it has left deferred queries.
+    pub fn end_transaction(&mut self) {
+        self.record_savepoint_rollback();
+        self.add_deferred_queries();
+        self.has_writing_scan = false;
+        self.recomputed_tables.clear();
+        self.computed_values = HashSet::new();
     }
 
     /// Forgets the queries that a later scan replaces, whose client has received all rows of its table.
@@ -431,6 +436,7 @@ impl Selections {
             !lookups.is_empty()
         });
         self.lookup_count = self.lookups.values().map(Vec::len).sum();
+        self.lookup_byte_count = self.lookups.values().flatten().map(Selection::measure_size).sum();
     }
 
     /// Returns whether `selection` belongs to the latest run of queries.
@@ -457,7 +463,7 @@ impl Selections {
     }
 
     /// Moves the scan at `index` to `lookups` if it has certainly returned few keys, and else to `evicted_reads`.
-    fn evict_scan(&mut self, index: usize) {
+    pub fn evict_scan(&mut self, index: usize) {
         let Some(KeyedScan { keys, selection, .. }) = self.keyed_scans.remove(index) else {
             return;
         };
@@ -485,27 +491,36 @@ impl Selections {
             later.time > earlier.time && later.values.covers_columns(&earlier.values)
         };
         let lookups = self.lookups.entry((selection.table, key_hash)).or_default();
+        let measure_size =
+            |all: &[Selection]| all.iter().map(Selection::measure_size).sum::<usize>();
         self.lookup_count -= lookups.len();
+        self.lookup_byte_count -= measure_size(lookups);
         lookups.retain(|earlier| !replaces_query(&selection, earlier));
         if !lookups.iter().any(|later| replaces_query(later, &selection)) {
             lookups.reserve_exact(1);
             lookups.push(selection);
         }
         self.lookup_count += lookups.len();
+        self.lookup_byte_count += measure_size(lookups);
         if self.lookup_count > MAX_SELECTION_COUNT + max_count {
-            let mut times = self.lookups.values().flatten().map(|found| found.time).collect_vec();
-            let evicted_count = (times.len() - MAX_SELECTION_COUNT) / EVICTED_SHARE;
-            let last_time = *times.select_nth_unstable(evicted_count).1;
-            let mut evicted_reads = std::mem::take(&mut self.evicted_reads);
-            self.remove_lookups(|key_hash, selection| {
-                let is_evicted = selection.time <= last_time;
-                if is_evicted {
-                    evicted_reads.add_read(selection.table, Some(&[key_hash]), selection);
-                }
-                is_evicted
-            });
-            self.evicted_reads = evicted_reads;
+            self.evict_lookups(MAX_SELECTION_COUNT + max_count - max_count / EVICTED_SHARE);
         }
+    }
+
+    /// Moves all but the latest `kept_count` lookups to `evicted_reads`.
+    pub fn evict_lookups(&mut self, kept_count: usize) {
+        let Some(last_index) = self.lookup_count.checked_sub(kept_count + 1) else { return };
+        let mut times = self.lookups.values().flatten().map(|found| found.time).collect_vec();
+        let last_time = *times.select_nth_unstable(last_index).1;
+        let mut evicted_reads = std::mem::take(&mut self.evicted_reads);
+        self.remove_lookups(|key_hash, selection| {
+            let is_evicted = selection.time <= last_time;
+            if is_evicted {
+                evicted_reads.add_read(selection.table, Some(&[key_hash]), selection);
+            }
+            is_evicted
+        });
+        self.evicted_reads = evicted_reads;
     }
 
     /// Forgets the latest scans that are too old, and returns whether any queries are left.

@@ -142,6 +142,19 @@ impl UnreadRows {
         }
     }
 
+    pub fn measure_size(&self) -> usize {
+        self.own_writers.capacity() * size_of::<(Cell, [Option<CommitId>; WRITERS_PER_COLUMN])>()
+    }
+
+    /// Forgets all but the `kept_count` values with the highest commit ids.
+    pub fn remove_own_writers(&mut self, kept_count: usize) {
+        if self.own_writers.len() > kept_count {
+            let writers = std::mem::take(&mut self.own_writers).into_iter();
+            self.own_writers = writers.k_largest_by_key(kept_count, |entry| entry.1[0]).collect();
+        }
+        self.own_writers.shrink_to_fit();
+    }
+
     /// Records that the running commit has succeeded with `id`.
     pub fn finish_commit(&mut self, id: CommitId) {
         self.client_commits.add_commit(id, self.has_pending_increment);
