@@ -45,7 +45,8 @@ With separate analysts, 054c7884 had a median of 0.25 s at three queries a secon
 - Price changes of unpopular items cause searches and builds. Those went on for about 200 s after the first traffic, and set the latency of that period. 336c27d8 made a cold backlog wait for the slopes of all keys, which c25e1e51 changed.
 - In a warm query of 054c7884, half of the tasks had ended after 39 ms, 90% after about 60 ms, and the last after 130 ms. The last was nearly always one of the same four machines, so neither the hedge nor the avoidance removed them.
 - The planning of a repeated query fell from 15 to 21 ms to 3 to 6 ms.
-- The cause of the 40 s at the region cut is unknown.
+- The cause of the 40 s at the region cut is unknown. Only the cut-off region waited. All its queries of that time ended in the same second, except that those of one coordinator ended 5 s earlier.
+  So they waited for one event, such as a build of partial aggregates, and not for timeouts of their own. The nodes' logs of that phase were not kept.
 
 ## On one quiet machine
 
