@@ -24,5 +24,16 @@ The first query of a kind at a coordinator takes one more round trip within its 
 
 **Tests.** `sql/test_first_price_changes.py`, `test_first_queries_of_other_coordinators_share_the_executions_of_a_known_scan` in `sql/test_delegated_scans.py`, and the test of the lock in `view.rs`.
 The concurrent test of the first file also passes on the earlier code in most runs, because its build is short.
-The local latencies were measured at load averages of 100 to 450, and show no gain: hedges answered for the slow node in both builds.
+No test covers the wait of a hedge. The log of a run on nine nodes showed it, and one build with all keys on each replica.
 A wrong guess cost some time: a second replacement in the new test was not a race, but compaction rewriting the last loaded segments.
+
+**Measurements.** Optimized builds of ce749f5a and a042a5a4 alternated twice on three local nodes with 2.5e7 sales each. Each node had one core, and one was stopped for 70% of the time. `rumordb-bench drive` changed
+100 prices a second for 20 s, a fifth of them of unpopular items. The load average was 20 to 70, and the answers of these runs were not checked.
+
+| median / maximum, s | before | after |
+| --- | --- | --- |
+| prices change just after three joins, 3 queries a second | 0.35 / 1.41, 0.36 / 1.34 | 0.32 / 0.45, 0.33 / 0.48 |
+| a start without saved partial aggregates, 10 queries a second | 0.91 / 6.6, 0.97 / 21.8 | 0.45 / 5.5, 0.49 / 5.2 |
+
+**Open.** In two such starts of a less optimized build, a few queries took about a minute. In the one that was traced, the slow node had coordinated them, and had given two or all three tasks to itself,
+presumably because it suspected the others. A stage is hedged only once half of its tasks have ended.
