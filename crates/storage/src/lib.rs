@@ -70,6 +70,7 @@ mod summary;
 mod supply;
 mod versions;
 mod void_ddl;
+mod write_behind_file;
 mod write_summary;
 
 pub use aggregate_files::AggregateFile;

@@ -40,7 +40,7 @@ impl EvictedReads {
         let read = self.0.entry(table).or_insert_with(|| MergedRead {
             selection: Selection {
                 table,
-                values: selection.values.merge_columns(&selection.values).into(),
+                values: selection.values.remove_certainty().into(),
                 ..selection.clone()
             },
             filter: key_hashes.map(|_| vec![0; WORD_COUNT]),
@@ -87,6 +87,18 @@ impl EvictedReads {
     /// Returns whether `selection` is one of the merged queries.
     pub fn contains_selection(&self, selection: &Selection) -> bool {
         self.0.get(&selection.table).is_some_and(|read| std::ptr::eq(&read.selection, selection))
+    }
+
+    pub fn measure_size(&self) -> usize {
+        let measure_read = |read: &MergedRead| {
+            read.selection.measure_size() + read.filter.as_deref().map_or(0, size_of_val)
+        };
+        self.0.values().map(measure_read).sum()
+    }
+
+    /// Makes each merged query count for all rows of its table.
+    pub fn remove_filters(&mut self) {
+        self.0.values_mut().for_each(|read| read.filter = None);
     }
 
     pub fn list_selections(&self) -> impl Iterator<Item = &Selection> {

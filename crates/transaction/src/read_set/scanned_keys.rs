@@ -34,6 +34,9 @@ const MAX_OWN_WRITE_COUNT: usize = 256;
 pub trait RowCondition: Send + Sync {
     /// Returns whether each of `rows` satisfies the condition, unless that cannot be evaluated.
     fn evaluate_rows(&self, schema: &TableSchema, rows: &[Row]) -> Option<Vec<bool>>;
+
+    /// Returns the approximate size in memory.
+    fn measure_size(&self) -> usize;
 }
 
 /// The rows of one table in the batches that a query has sent to its client so far.
@@ -56,6 +59,8 @@ pub struct ScannedKeys {
     checked_keys: Mutex<HashMap<u64, KeyCheck>>,
     /// Whether `checked_keys` has had no room for a key, so that no row is certainly in the result.
     has_overflow: AtomicBool,
+    /// Whether the earlier writes of its transaction may have been discarded.
+    is_rolled_back: AtomicBool,
 }
 
 struct ScanInput {
@@ -93,12 +98,13 @@ impl ScannedKeys {
             input: OnceLock::new(),
             checked_keys: Mutex::default(),
             has_overflow: AtomicBool::new(false),
+            is_rolled_back: AtomicBool::new(false),
         })
     }
 
     /// Returns a scan of the same columns that may have returned any row.
     pub(super) fn omit_keys(&self) -> Arc<Self> {
-        Self::new(self.values.merge_columns(&self.values), Vec::new(), None, true)
+        Self::new(self.values.remove_certainty(), Vec::new(), None, true)
     }
 
     /// Records that the scan reads `cut`, and the earlier `writes` of its transaction.
@@ -123,6 +129,11 @@ impl ScannedKeys {
             }
         }
         self.input.get_or_init(|| ScanInput { cut: cut.clone(), own_writes });
+    }
+
+    /// Records that the rows which its transaction had written may never have been stored.
+    pub(super) fn record_rollback(&self) {
+        self.is_rolled_back.store(true, Ordering::Relaxed);
     }
 
     /// Returns the cut at which [`Self::check_rows`] needs the stored rows, unless they would show nothing.
@@ -168,18 +179,24 @@ impl ScannedKeys {
             && self.may_contain_key(key_hash)
             && !self.checked_keys.lock().contains_key(&key_hash)
             && !self.has_overflow.load(Ordering::Relaxed)
+            && !(self.is_rolled_back.load(Ordering::Relaxed)
+                && self.input.get().is_none_or(|input| input.own_writes.contains_key(&key_hash)))
     }
 
     /// Returns whether the client has received all rows of the table, whose keys are not remembered.
     pub(super) fn has_returned_table(&self) -> bool {
         !self.may_omit_others
+            && !self.is_rolled_back.load(Ordering::Relaxed)
             && self.condition.is_none()
             && self.is_complete.get() == Some(&true)
             && self.hashes.lock().is_none()
     }
 
-    /// Returns the key hashes of the result, if they are known.
-    pub(super) fn list_key_hashes(&self) -> Option<Vec<u64>> {
+    /// Returns the key hashes of the result, if they are known, and no open cursor can add others.
+    pub(super) fn list_key_hashes(self: &Arc<Self>) -> Option<Vec<u64>> {
+        if self.is_complete.get() != Some(&true) && Arc::strong_count(self) > 1 {
+            return None;
+        }
         let hashes = self.hashes.lock();
         let hashes =
             hashes.as_ref().filter(|_| self.table_columns == self.values.schema.primary_key)?;
@@ -239,6 +256,21 @@ impl ScannedKeys {
                 Entry::Vacant(_) => self.has_overflow.store(true, Ordering::Relaxed),
             }
         }
+    }
+
+    pub(super) fn measure_size(&self) -> usize {
+        /// An entry of a hash table with its control byte and its share of the free slots.
+        const BYTES_PER_HASH: usize = 11;
+        const BYTES_PER_OWN_WRITE: usize = 256;
+        let hash_count = self.hashes.lock().as_ref().map_or(0, HashSet::capacity)
+            + 2 * self.checked_keys.lock().capacity();
+        let measure_input = |input: &ScanInput| {
+            16 * input.cut.iter().len() + BYTES_PER_OWN_WRITE * input.own_writes.len()
+        };
+        size_of::<Self>()
+            + BYTES_PER_HASH * hash_count
+            + self.input.get().map_or(0, measure_input)
+            + self.condition.as_ref().map_or(0, |condition| condition.measure_size())
     }
 
     fn has_keys(&self) -> bool {

@@ -96,6 +96,11 @@ impl SelectedValues {
         Self::new(self.schema.clone(), default_exposure, exposures.enumerate())
     }
 
+    /// Returns values that may have shown the same columns, and certainly none.
+    pub(super) fn remove_certainty(&self) -> Self {
+        self.merge_columns(self)
+    }
+
     /// Iterates over the columns of `other`, each with its exposure in `self` and that in `other`.
     fn pair_exposures(&self, other: &Self) -> impl Iterator<Item = (Exposure, Exposure)> {
         let is_same_schema = Arc::ptr_eq(&self.schema, &other.schema);
@@ -118,6 +123,12 @@ impl SelectedValues {
             Some((hashes, index)) => hashes.get(index) == Some(&compute_hash(value)),
             None => *value == column.missing_value,
         }
+    }
+
+    /// Returns the size in memory, with the headers of three allocations.
+    pub(super) fn measure_size(&self) -> usize {
+        let hash_size = self.value_hashes.as_deref().map_or(0, size_of_val);
+        size_of::<Self>() + self.exposures.len() + hash_size + 48
     }
 
     fn find_index(&self, column: &ColumnDefinition) -> Option<usize> {
