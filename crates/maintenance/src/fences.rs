@@ -5,8 +5,11 @@
 //! and gives out no others until it knows the outcome. So a write precedes the last check of the copy,
 //! or follows the copy and finds it in the catalog.
 //!
-//! A fence at another node also ends after [`LEASE_TIME`], or when its holder is down, so that a network
-//! partition refuses no write. Such a write is listed as a conflict if the copy has committed.
+//! If the holder of a fence is down, or after [`LEASE_TIME`], a node learns the outcome from the others
+//! ([`outcome`]). During a network partition it cannot, and ends the fence, so that no write is refused. Such a
+//! write is listed as a conflict if the copy has committed.
+
+mod outcome;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,8 +18,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rumordb_network::ServiceId;
-use rumordb_replication::NodeState;
 use rumordb_replication::service::{Service, encode_message};
+use rumordb_replication::{CommitRequest, NodeState};
 use rumordb_types::{NodeId, SqlResult, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +29,10 @@ const SERVICE: Service<Request> = Service::new(ServiceId(73));
 const LEASE_TIME: Duration = Duration::from_secs(10);
 /// How long a fence waits for the guards that precede it.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// It leaves a commit the other half of the time for which a node keeps the fence of a silent holder.
+const MAX_ANSWER_AGE: Duration = outcome::MIRROR_DELAY.checked_div(2).unwrap();
+/// If this many renewals in succession are slow, the links are, and no pause has ended the fence.
+const MAX_RENEWAL_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +40,8 @@ enum Request {
     Add(FenceScope),
     Remove(u64),
     Renew(u64),
+    /// Ends the lease, because the commit has failed but may still apply.
+    Expire(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,13 +57,36 @@ struct FenceScope {
 
 /// The fences and guards of one node.
 #[derive(Default)]
-pub struct Fences(Mutex<FenceState>);
+pub struct Fences {
+    state: Mutex<FenceState>,
+    /// Orders the writes of the file with the renewed fences.
+    file_lock: Mutex<()>,
+}
 
 #[derive(Default)]
 struct FenceState {
-    /// Each with the start of its lease.
-    fences: Vec<(FenceScope, Instant)>,
+    fences: Vec<LocalFence>,
     guarded_ids: HashMap<u64, Vec<TableId>>,
+}
+
+struct LocalFence {
+    scope: FenceScope,
+    lease_end: Instant,
+    /// Whether its copy has passed the last check, so that the fence must survive a restart.
+    is_renewed: bool,
+}
+
+impl FenceState {
+    fn find_fence(&mut self, guard_id: u64) -> Option<&mut LocalFence> {
+        self.fences.iter_mut().find(|fence| fence.scope.guard_id == guard_id)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum CommitState {
+    NotRequested,
+    Requested,
+    Committed,
 }
 
 /// Keeps copies of some tables from committing, until it is dropped.
@@ -63,12 +95,12 @@ pub struct WriteGuard {
     id: u64,
 }
 
-/// A fence at all nodes that have answered. Dropping it removes it, unless its copy has committed.
+/// A fence at all nodes that have answered. Dropping it removes it, unless its copy may have committed.
 pub struct Fence {
     maintenance: Arc<Maintenance>,
     guard_id: u64,
     start_time: Instant,
-    is_committed: bool,
+    commit_state: CommitState,
     /// Whether every node has answered.
     pub is_complete: bool,
     /// Whether a node has another fence or a remaining guard with one of its ids.
@@ -81,46 +113,55 @@ impl Maintenance {
         WriteGuard { maintenance: self.clone(), id }
     }
 
-    /// Returns the state without the fences that have ended.
+    /// Returns the state without the fences whose copies a new transaction can read.
     fn lock_fences(&self) -> MutexGuard<'_, FenceState> {
-        let (mut state, replication) = (self.fences.0.lock(), &self.replication);
+        let mut state = self.fences.state.lock();
         let FenceState { fences, guarded_ids } = &mut *state;
-        fences.retain(|(scope, start_time)| {
-            guarded_ids.contains_key(&scope.guard_id)
-                || start_time.elapsed() < LEASE_TIME
-                    && replication.get_view().get_node_state(scope.node) != NodeState::Down
-                    && !replication
-                        .get_storage()
-                        .get_catalog()
-                        .has_ended_generation(scope.generation)
+        fences.retain(|LocalFence { scope, .. }| {
+            guarded_ids.contains_key(&scope.guard_id) || !self.is_copy_readable(scope.generation)
         });
         state
     }
 
-    fn remove_fence(&self, guard_id: u64) {
-        self.fences.0.lock().fences.retain(|(scope, _)| scope.guard_id != guard_id);
+    fn is_copy_readable(&self, source: TableId) -> bool {
+        let (catalog, view) =
+            (self.replication.get_storage().get_catalog(), self.replication.get_view());
+        catalog.has_ended_generation(source)
+            && (catalog.find_generation_copy(source))
+                .is_none_or(|&(commit, _)| view.get_readable_cut().vector.contains_commit(commit))
     }
 
-    /// Starts the lease of a fence again, and returns false if a guard may already have passed it.
-    fn renew_fence(&self, guard_id: u64) -> bool {
-        let fences = &mut self.fences.0.lock().fences;
-        let fence = fences.iter_mut().find(|(scope, _)| scope.guard_id == guard_id);
-        fence.map(|(_, start_time)| *start_time = Instant::now()).is_some()
+    fn remove_fence(&self, guard_id: u64) {
+        self.fences.state.lock().fences.retain(|fence| fence.scope.guard_id != guard_id);
+    }
+
+    /// Starts the lease of a fence again, and stores the fence. Returns false if a guard may already have passed it.
+    async fn renew_fence(self: &Arc<Self>, guard_id: u64) -> SqlResult<bool> {
+        let was_renewed = self.fences.state.lock().find_fence(guard_id).map(|fence| {
+            fence.lease_end = Instant::now() + LEASE_TIME;
+            std::mem::replace(&mut fence.is_renewed, true)
+        });
+        if was_renewed == Some(false) {
+            self.save_fences().await?;
+        }
+        Ok(was_renewed.is_some())
     }
 
     /// Adds a fence, and returns whether all other guards and fences with its ids have ended.
-    async fn add_fence(&self, scope: FenceScope) -> bool {
+    async fn add_fence(self: &Arc<Self>, scope: FenceScope) -> bool {
         let start_time = Instant::now();
         let is_rival = |guard_id: u64, ids: &[TableId]| {
             guard_id != scope.guard_id && ids.iter().any(|id| scope.ids.contains(id))
         };
         {
             let fences = &mut self.lock_fences().fences;
-            if fences.iter().any(|(other, _)| is_rival(other.guard_id, &other.ids)) {
+            if fences.iter().any(|other| is_rival(other.scope.guard_id, &other.scope.ids)) {
                 return false;
             }
-            fences.push((scope.clone(), start_time));
+            let lease_end = start_time + LEASE_TIME;
+            fences.push(LocalFence { scope: scope.clone(), lease_end, is_renewed: false });
         }
+        tokio::spawn(outcome::watch_fence(Arc::downgrade(self), scope.clone()));
         while self.lock_fences().guarded_ids.iter().any(|(&guard_id, ids)| is_rival(guard_id, ids))
         {
             if start_time.elapsed() >= DRAIN_TIMEOUT {
@@ -136,7 +177,7 @@ impl WriteGuard {
     /// Adds `id`, unless it is behind a fence. Returns whether the guard has it.
     pub fn try_add_id(&self, id: TableId) -> bool {
         let mut state = self.maintenance.lock_fences();
-        let is_fenced = state.fences.iter().any(|(scope, _)| scope.ids.contains(&id));
+        let is_fenced = state.fences.iter().any(|fence| fence.scope.ids.contains(&id));
         let ids = state.guarded_ids.entry(self.id).or_default();
         if !is_fenced && !ids.contains(&id) {
             ids.push(id);
@@ -158,7 +199,7 @@ impl WriteGuard {
             maintenance: maintenance.clone(),
             guard_id: self.id,
             start_time: Instant::now(),
-            is_committed: false,
+            commit_state: CommitState::NotRequested,
             is_complete: false,
             is_contended: false,
         };
@@ -173,24 +214,39 @@ impl WriteGuard {
 
 impl Drop for WriteGuard {
     fn drop(&mut self) {
-        self.maintenance.fences.0.lock().guarded_ids.remove(&self.id);
+        self.maintenance.fences.state.lock().guarded_ids.remove(&self.id);
     }
 }
 
 impl Fence {
-    /// Starts its lease again, and returns whether it still stands at every node. A pause of this node, or
-    /// the restart of another, can have ended it.
+    /// Starts its lease again, and returns whether every node still has it, and has stored it. A pause of this
+    /// node, or the restart of another, can have ended it. So answers that are older than [`MAX_ANSWER_AGE`] are
+    /// requested again.
     pub async fn renew_lease(&mut self) -> bool {
         let replication = &self.maintenance.replication;
-        self.start_time = Instant::now();
-        let answers = SERVICE.call_all_nodes::<bool>(replication, Request::Renew(self.guard_id));
-        let renewal_count = answers.await.iter().filter(|(_, is_renewed)| *is_renewed).count();
-        renewal_count >= replication.list_node_states().len()
+        for _ in 0..MAX_RENEWAL_COUNT {
+            self.start_time = Instant::now();
+            let request = Request::Renew(self.guard_id);
+            let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
+            let renewal_count = answers.iter().filter(|(_, is_renewed)| *is_renewed).count();
+            if renewal_count < replication.list_node_states().len() {
+                return false;
+            } else if self.start_time.elapsed() < MAX_ANSWER_AGE {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Must precede the `request` of the copy's commit. That then reaches a mirror before this node's log, so the
+    /// other nodes can learn its outcome after a crash.
+    pub fn announce_commit(&mut self, request: &mut CommitRequest) {
+        (self.commit_state, request.is_mirrored_first) = (CommitState::Requested, true);
     }
 
     /// Records that the copy is in the catalog of this node. Returns whether no node can have left the fence.
     pub fn record_commit(mut self) -> bool {
-        self.is_committed = true;
+        self.commit_state = CommitState::Committed;
         let states = self.maintenance.replication.list_node_states();
         self.start_time.elapsed() < LEASE_TIME
             && states.iter().all(|(_, state)| *state != NodeState::Down)
@@ -199,12 +255,16 @@ impl Fence {
 
 impl Drop for Fence {
     fn drop(&mut self) {
-        self.maintenance.remove_fence(self.guard_id);
-        if !self.is_committed {
-            let (replication, request) =
-                (self.maintenance.replication.clone(), Request::Remove(self.guard_id));
-            tokio::spawn(async move { SERVICE.call_all_nodes::<()>(&replication, request).await });
+        if self.commit_state != CommitState::Requested {
+            self.maintenance.remove_fence(self.guard_id);
         }
+        let request = match self.commit_state {
+            CommitState::NotRequested => Request::Remove(self.guard_id),
+            CommitState::Requested => Request::Expire(self.guard_id),
+            CommitState::Committed => return,
+        };
+        let replication = self.maintenance.replication.clone();
+        tokio::spawn(async move { SERVICE.call_all_nodes::<()>(&replication, request).await });
     }
 }
 
@@ -216,8 +276,12 @@ pub fn register_service(maintenance: &Arc<Maintenance>) {
 async fn answer_request(maintenance: Arc<Maintenance>, request: Request) -> SqlResult<Bytes> {
     Ok(match request {
         Request::Add(scope) => encode_message(&SqlResult::Ok(maintenance.add_fence(scope).await)),
-        Request::Renew(guard_id) => {
-            encode_message(&SqlResult::Ok(maintenance.renew_fence(guard_id)))
+        Request::Renew(guard_id) => encode_message(&maintenance.renew_fence(guard_id).await),
+        Request::Expire(guard_id) => {
+            if let Some(fence) = maintenance.fences.state.lock().find_fence(guard_id) {
+                fence.lease_end = Instant::now();
+            }
+            encode_message(&SqlResult::Ok(()))
         }
         Request::Remove(guard_id) => {
             maintenance.remove_fence(guard_id);

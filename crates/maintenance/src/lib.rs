@@ -73,6 +73,7 @@ impl Maintenance {
             fences: fences::Fences::default(),
             forced_purges: Counter::default(),
         });
+        maintenance.restore_fences();
         remote::register_service(&maintenance);
         fences::register_service(&maintenance);
         maintenance

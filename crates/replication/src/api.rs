@@ -30,6 +30,9 @@ pub struct CommitRequest {
     pub mutations: Vec<Mutation>,
     /// The tagged fields that replicas store with the commit.
     pub metadata: Metadata,
+    /// Whether it enters the local log only after the wait for its mirror. If the node then crashes, either
+    /// another node has the commit, or it never applies.
+    pub is_mirrored_first: bool,
 }
 
 /// What a transaction has seen.

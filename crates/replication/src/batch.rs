@@ -119,6 +119,7 @@ pub struct PreparedCommit {
     pub(crate) client: Option<ClientId>,
     /// How the commit follows the earlier writes of `client`.
     pub order: WriteOrder,
+    pub(crate) is_mirrored_first: bool,
     mutations: Vec<(Arc<TableSchema>, EncodedBody)>,
 }
 
@@ -184,6 +185,7 @@ impl PreparedCommit {
             ],
             client: request.client,
             order: WriteOrder::Known,
+            is_mirrored_first: request.is_mirrored_first,
             mutations,
         })
     }

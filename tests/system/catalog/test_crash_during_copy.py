@@ -4,11 +4,13 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 from support.cluster import fetch_value, wait_until
 from support.connections import capture_error
-from support.large_writes import connect_client, publish_writes
+from support.large_writes import connect_client, publish_writes, start_clients
+from support.network_faults import drop_packets
 from support.node_states import wait_for_down_nodes
 
 ATTEMPT_COUNT = 12
@@ -22,9 +24,6 @@ def fetch_alteration_state(connection):
     return connection.execute(query).fetchone()
 
 
-@pytest.mark.xfail_cases(
-    "copy", strict=False, raises=AssertionError, reason="the copy applies after the restart"
-)
 @pytest.mark.parametrize("constraint", ["NOT NULL", "DEFAULT"], ids=["copy", "control"])
 def test_inserts_during_the_outage_of_a_copying_node_stay(start_cluster, constraint):
     """The delay of the crash converges on the time at which the commit reaches the node's log."""
@@ -57,3 +56,80 @@ def test_inserts_during_the_outage_of_a_copying_node_stay(start_cluster, constra
         publish_writes(writer)
         assert fetch_value(writer, "SELECT count(*) FROM sales") == attempt + 1
         delay_seconds *= 1.25 if fetch_alteration_state(writer) == state else 0.7
+
+
+@contextmanager
+def start_unsent_copy(cluster, migrator, pool):
+    """Only small packets leave n0, so it passes all checks of a copy, but no node receives the commit."""
+    migrator.execute("CREATE TABLE sales (id int PRIMARY KEY, quantity int)")
+    comment = os.urandom(100_000).hex()
+    migrator.execute(
+        f"BEGIN; ALTER TABLE sales ALTER quantity SET NOT NULL; COMMENT ON TABLE sales IS '{comment}'"
+    )
+    condition = f"ip saddr {cluster.nodes[0]['address']} tcp sport != 5433 ip length > 8000"
+    with drop_packets(condition):
+        commit = pool.submit(capture_error, migrator, "COMMIT")
+        time.sleep(2)
+        yield commit
+
+
+def test_copy_that_has_not_left_its_crashed_node_never_applies(start_cluster):
+    cluster, migrator, writer, _ = start_clients(start_cluster)
+    with ThreadPoolExecutor() as pool, start_unsent_copy(cluster, migrator, pool) as commit:
+        cluster.kill_nodes(0)
+        assert commit.result()
+    writer.execute("INSERT INTO sales VALUES (1, 1)")
+    cluster.restart_nodes(0)
+    restarted = connect_client(cluster, 0)
+    restarted.execute("INSERT INTO sales VALUES (2, 1)")
+    wait_for_down_nodes(writer, 0)
+    publish_writes(writer, restarted)
+    for connection in (writer, restarted):
+        assert fetch_value(connection, "SELECT count(*) FROM sales") == 2
+        assert fetch_alteration_state(connection)[0] == "YES"
+    assert fetch_value(writer, "SELECT count(*) FROM system.conflicts") == 0
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted_node", "other_node"])
+def test_insert_just_after_the_crash_of_a_copying_node_stays(start_cluster, is_restarted):
+    """The delay of the crash converges on the time at which the commit leaves its node."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, quantity int)")
+    observer, delay_seconds = connect_client(cluster, 1), 0.01
+    for attempt in range(ATTEMPT_COUNT // 2):
+        migrator, state = connect_client(cluster, 0), fetch_alteration_state(observer)
+        action = "SET NOT NULL" if state[0] == "YES" else "DROP NOT NULL"
+        wait_for_down_nodes(migrator, 0)
+        migrator.execute(f"BEGIN; ALTER TABLE sales ALTER quantity {action}")
+        process_id = cluster.get_process_ids()[0]
+        with ThreadPoolExecutor() as pool:
+            pool.submit(capture_error, migrator, "COMMIT")
+            time.sleep(delay_seconds)
+            os.kill(process_id, signal.SIGKILL)
+        if is_restarted:
+            cluster.restart_nodes(0)
+        writer = connect_client(cluster, 0 if is_restarted else 2)
+        writer.execute("INSERT INTO sales VALUES (%s, 1)", [attempt])
+        if not is_restarted:
+            cluster.restart_nodes(0)
+        wait_for_down_nodes(observer, 0)
+        publish_writes(writer)
+        assert fetch_value(observer, "SELECT count(*) FROM sales") == attempt + 1
+        delay_seconds *= 2 if fetch_alteration_state(observer) == state else 0.7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause is like a network partition")
+def test_insert_during_the_pause_of_a_node_with_an_unsent_copy_stays(start_cluster):
+    cluster, migrator, writer, _ = start_clients(start_cluster)
+    process_id = cluster.get_process_ids()[0]
+    with ThreadPoolExecutor() as pool:
+        with start_unsent_copy(cluster, migrator, pool) as commit:
+            os.kill(process_id, signal.SIGSTOP)
+            try:
+                writer.execute("INSERT INTO sales VALUES (1, 1)")
+            finally:
+                os.kill(process_id, signal.SIGCONT)
+        commit.result()
+    wait_for_down_nodes(writer, 0)
+    publish_writes(migrator, writer)
+    assert fetch_value(writer, "SELECT count(*) FROM sales") == 1

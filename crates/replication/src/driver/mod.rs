@@ -55,6 +55,7 @@ const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The replication of one node. Its futures may be awaited on any tokio runtime.
 pub struct Replication {
+    file_system: Arc<dyn FileSystem>,
     storage: Arc<Storage>,
     workers: Arc<Workers>,
     network: Arc<Network>,
@@ -126,6 +127,7 @@ impl Replication {
             event_loop.run_until_stopped(receiver).await;
         });
         Ok(Arc::new(Self {
+            file_system,
             storage,
             workers,
             network,
@@ -141,6 +143,19 @@ impl Replication {
             disk_admission: DiskAdmission::default(),
             is_initial_disk_established,
         }))
+    }
+
+    /// Returns the value of [`Self::write_state_file`], unless the file `name` is missing or damaged. It blocks.
+    pub fn read_state_file<T: serde::de::DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> SqlResult<Option<T>> {
+        crate::checksummed_file::read_value(&*self.file_system, name)
+    }
+
+    /// Durably replaces the small file `name` of the data directory by one that holds `value`. It blocks.
+    pub fn write_state_file(&self, name: &str, value: &impl serde::Serialize) -> SqlResult<()> {
+        crate::checksummed_file::write_value(&*self.file_system, name, value)
     }
 
     /// Returns whether the last process on this disk had become ready, and was not recovering at its end.

@@ -248,7 +248,7 @@ impl Mirrors {
     }
 
     /// Returns whether `batch`, the oldest unacknowledged one, may be acknowledged. It must be
-    /// durable locally.
+    /// durable locally, unless its local write waits for this result.
     pub fn complete_batch(&mut self, context: &mut Context, batch: &Arc<Batch>) -> bool {
         if let Some(index) = self.batches.iter().rposition(|other| Arc::ptr_eq(&other.batch, batch))
         {

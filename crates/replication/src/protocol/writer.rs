@@ -4,6 +4,9 @@
 //! log and to the mirrors at once. Batches are acknowledged in order, each when it is durable here,
 //! at one mirror and in another region (`remote_mirror`). New batches wait while reachable replicas are a whole window behind.
 //!
+//! A commit with `is_mirrored_first` starts once all earlier ones are mirrored, and its batch goes to the local
+//! log only after the wait for the mirror. So a restart cannot publish it if the other nodes know nothing of it.
+//!
 //! A failed write fails all waiting commits and refuses new ones. The batch is written again until
 //! that succeeds, because mirrors may hold it and an origin has no gaps.
 //!
@@ -44,6 +47,8 @@ pub(super) struct Writer {
     queue: VecDeque<(RequestId, PreparedCommit, u64)>,
     /// The number of commits that have entered `queue`.
     pub accepted_count: u64,
+    /// The number of commits in `queue` with `is_mirrored_first`.
+    mirrored_first_count: usize,
     pending: VecDeque<PendingBatch>,
     /// The error of the last write, while a batch waits to be written again.
     failure: Option<SqlError>,
@@ -63,6 +68,7 @@ struct PendingBatch {
 
 #[derive(PartialEq)]
 enum WriteState {
+    AwaitingMirror,
     Writing,
     Failed { retry_time: Duration },
     Durable,
@@ -77,6 +83,7 @@ impl Writer {
             remote_mirror: RemoteMirror::new(lane),
             queue: VecDeque::new(),
             accepted_count: 0,
+            mirrored_first_count: 0,
             pending: VecDeque::new(),
             failure: None,
             has_unavailable_commits: false,
@@ -127,6 +134,7 @@ impl Writer {
             Some(error) => context.send_response(id, Err(error.clone())),
             None => {
                 context.record_timestamp(commit.token.timestamp);
+                self.mirrored_first_count += usize::from(commit.is_mirrored_first);
                 let window = ConflictRule::VISIBILITY_DELAY_MICROSECONDS;
                 self.queue.push_back((id, commit, context.clocks.find_lowest_time(window)))
             }
@@ -160,7 +168,10 @@ impl Writer {
         !self.queue.is_empty()
             && self.pending.len() < MAX_UNACKNOWLEDGED_BATCH_COUNT
             && weight < self.lane.get_window_size()
-            && self.pending.iter().all(|pending| pending.state == WriteState::Durable)
+            && self.pending.iter().all(|pending| {
+                pending.state == WriteState::Durable
+                    && (pending.is_mirrored || self.mirrored_first_count == 0)
+            })
     }
 
     /// Starts a batch for each origin that receives queued commits.
@@ -176,11 +187,13 @@ impl Writer {
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
         context.record_timestamp(*last_timestamp);
         let time = context.get_cluster_time();
-        let mut weight = 0;
+        let (mut weight, mut is_mirrored_first) = (0, false);
         while weight < self.lane.get_transfer_size(context.buffer_size)
             && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
         {
             weight += commit.weight;
+            is_mirrored_first |= commit.is_mirrored_first;
+            self.mirrored_first_count -= usize::from(commit.is_mirrored_first);
             commit.rule = adapt_rule(context, &rule, arrival_time);
             if let Some(commits) = &mut commit.readable_commits {
                 *commits = view.list_readable_commits(&rule);
@@ -192,13 +205,20 @@ impl Writer {
             self.origins.add_commit(context, Requester { id, void_commits }, timestamp, commit);
         }
         for (batch, requests) in self.origins.take_batches() {
-            write_batch(context, self.lane, &batch);
+            let state = if is_mirrored_first {
+                // No local write completes to start the wait, and a node without peers gets no reply.
+                context.start_timer(Duration::from_micros(1));
+                WriteState::AwaitingMirror
+            } else {
+                write_batch(context, self.lane, &batch);
+                WriteState::Writing
+            };
             self.remote_mirror.send_batch(context, &batch);
             self.mirrors.send_batch(context, batch.clone());
             self.pending.push_back(PendingBatch {
                 batch,
                 requests,
-                state: WriteState::Writing,
+                state,
                 is_mirrored: false,
                 start_time: context.now,
             });
@@ -242,7 +262,7 @@ impl Writer {
         for (id, ..) in self.queue.drain(..) {
             context.send_response(id, Err(error.clone()));
         }
-        self.failure = Some(error);
+        (self.failure, self.mirrored_first_count) = (Some(error), 0);
     }
 
     /// Retries failed writes, and returns the oldest batch with its requests if it is complete.
@@ -259,6 +279,12 @@ impl Writer {
             }
         }
         for pending in self.pending.iter_mut().filter(|pending| !pending.is_mirrored) {
+            if pending.state == WriteState::AwaitingMirror
+                && self.mirrors.complete_batch(context, &pending.batch)
+            {
+                (pending.state, pending.start_time) = (WriteState::Writing, context.now);
+                write_batch(context, self.lane, &pending.batch);
+            }
             pending.is_mirrored = pending.state == WriteState::Durable
                 && self.mirrors.complete_batch(context, &pending.batch);
             if !pending.is_mirrored {

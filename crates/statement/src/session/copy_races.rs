@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rumordb_catalog::{Catalog, CatalogTable, ChangedIds, list_adopted_generations};
 use rumordb_maintenance::{Fence, WriteGuard, wait_for_acknowledged_commits};
-use rumordb_replication::{NodeState, ReadCut};
+use rumordb_replication::{CommitRequest, NodeState, ReadCut};
 use rumordb_storage::is_internal_table;
 use rumordb_transaction::build_replacement_error;
 use rumordb_types::{CommitId, Mutation, SqlResult, TableId};
@@ -41,6 +41,22 @@ impl CopyScope {
         self.rewritten_tables.retain(|rewritten| rewritten.mutation_index < mutation_count);
         self.steps.retain(|step| step.mutation_count <= mutation_count);
     }
+}
+
+/// The last step before the `request` that commits `copies`. Fails if a node has ended their `fence`.
+pub(super) async fn confirm_fence(
+    copies: &CopyScope,
+    fence: Option<&mut Fence>,
+    request: &mut CommitRequest,
+) -> SqlResult<()> {
+    let Some(fence) = fence else { return Ok(()) };
+    if let Some(first) = copies.rewritten_tables.first()
+        && !fence.renew_lease().await
+    {
+        return Err(build_outage_error(first.command));
+    }
+    fence.announce_commit(request);
+    Ok(())
 }
 
 impl Session {
@@ -139,11 +155,6 @@ impl Session {
         self.check_rewritten_tables(rewritten).await?;
         if checks_loads {
             wait_for_acknowledged_commits(&self.node.replication, &self.token.vector).await;
-        }
-        if let (Some(fence), Some(first)) = (&mut fence, rewritten.first())
-            && !fence.renew_lease().await
-        {
-            return Err(build_outage_error(first.command));
         }
         let catalog = self.node.replication.get_storage().get_catalog();
         match staged.iter().find(|table| catalog.has_creation(table)) {

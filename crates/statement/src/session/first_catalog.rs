@@ -76,7 +76,7 @@ impl Session {
         replication.trust_empty_disk().await?;
         let (token, mutations) = (Cut::default(), vec![Catalog::build_bootstrap_mutation()]);
         let metadata = Default::default();
-        let request = CommitRequest { client: None, token, read_cut: None, mutations, metadata };
+        let request = CommitRequest { token, mutations, metadata, ..CommitRequest::default() };
         let token = replication.commit(request).await?.token;
         self.join_token(&token);
         replication.wait_until_visible(&token, BOOTSTRAP_TIMEOUT).await

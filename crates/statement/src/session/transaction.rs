@@ -16,7 +16,7 @@ use rumordb_types::{
     VersionVector,
 };
 
-use super::copy_races::CopyScope;
+use super::copy_races::{CopyScope, confirm_fence};
 use super::read_tracking::ReplicaReader;
 use super::staging::StagedGeneration;
 use super::stores::StoreScope;
@@ -335,7 +335,10 @@ impl Session {
             if let Some(read_cut) = &mut request.read_cut {
                 self.exclude_staged_rows(read_cut, &request.mutations);
             }
-            let receipt = self.commit_after_client_writes(request).await;
+            let receipt = match confirm_fence(&copies, fence.as_mut(), &mut request).await {
+                Ok(()) => self.commit_after_client_writes(request).await,
+                Err(error) => Err(error),
+            };
             receipt.iter().for_each(|receipt| self.known_writes.add_own_commit(receipt.id));
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());
             if is_audited && let Err(error) = &receipt {
