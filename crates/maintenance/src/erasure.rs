@@ -80,7 +80,7 @@ pub async fn wait_for_acknowledged_commits(
 /// Erases what precedes the deletions in `token` and all other acknowledged ones, and waits until that
 /// has left the files of all nodes. Returns the warnings about values that stay.
 ///
-/// With `is_full`, it also erases the ids of deleted conflicts.
+/// With `is_full`, it also erases the ids of deleted conflicts, and the staged rows of removed nodes.
 pub async fn erase_deleted_values(
     maintenance: &Maintenance,
     token: &Cut,
@@ -92,7 +92,14 @@ pub async fn erase_deleted_values(
     let mut deadline = compute_deadline();
     // An erasure copies the expired rows whose purge it precedes, and the disk may have no room for them.
     let mut jobs = list_expiry_purges(replication);
-    jobs.extend(list_removed_node_sweeps(replication, Duration::ZERO));
+    // A removed node can still return with the acknowledged commit that adopts its staged rows.
+    let sweeps = list_removed_node_sweeps(replication, Duration::ZERO);
+    let staging_warning = (!is_full && !sweeps.is_empty()).then(|| {
+        "the rows that a removed node has staged for a large write stay for a day, in case it returns, \
+         and may hold deleted values; VACUUM FULL of any table discards them"
+            .to_owned()
+    });
+    jobs.extend(sweeps.into_iter().filter(|_| is_full));
     if let Err(error) = run_purge_jobs(maintenance, jobs, VACUUM_TIMEOUT).await {
         tracing::warn!(%error, "cannot purge expired or staged rows before an erasure");
     }
@@ -142,7 +149,7 @@ pub async fn erase_deleted_values(
              system.conflicts and repeat VACUUM, with FULL and the table if this warning remains"
         )
     });
-    let warnings = [removal_warning.or(omission_warning), conflict_warning];
+    let warnings = [removal_warning.or(omission_warning), conflict_warning, staging_warning];
     Ok(warnings.into_iter().flatten().collect())
 }
 

@@ -5,7 +5,7 @@
 //! that, so it first confirms a frontier, which holds the adoption if any member does.
 //!
 //! A node that was removed as dead can still return with the adoption. So its generations stay for a day,
-//! as those of the recycle bin do, unless a `VACUUM` or a full disk discards them.
+//! as those of the recycle bin do, unless a `VACUUM FULL` or a full disk discards them.
 //!
 //! A paused or cut-off writer can commit rows after the sweep. The first node then sweeps again.
 

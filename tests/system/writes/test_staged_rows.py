@@ -323,7 +323,6 @@ def commit_at_a_dead_node(start_cluster):
     return cluster, observer
 
 
-@pytest.mark.xfail_cases("vacuum", reason="a known issue")
 @pytest.mark.parametrize("statement", ["SELECT 1", "VACUUM"], ids=["idle", "vacuum"])
 def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, statement):
     cluster, observer = commit_at_a_dead_node(start_cluster)
@@ -334,6 +333,21 @@ def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, stateme
     cluster.heal_partition()
     wait_until(lambda: fetch_value(observer, "SELECT to_regclass('sales') IS NOT NULL"), 90)
     assert count_visible_rows(observer, "sales") == LARGE_ROW_COUNT
+
+
+def test_vacuum_names_the_staged_rows_of_a_dead_node_until_it_discards_them(start_cluster):
+    _, observer = commit_at_a_dead_node(start_cluster)
+    observer.execute("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+
+    def has_staging_warning(statement):
+        observer.notices.clear()
+        observer.execute(statement)
+        return any("staged" in notice for notice in observer.notices)
+
+    statements = ["VACUUM", "VACUUM FULL items", "VACUUM"]
+    assert [has_staging_warning(statement) for statement in statements] == [True, False, False]
+    query = "SELECT sum(row_count) FROM system.stored_replicas"
+    assert fetch_value(observer, query) < LARGE_ROW_COUNT
 
 
 def test_scans_after_a_narrow_update_of_many_rows_read_their_texts(start_cluster):
