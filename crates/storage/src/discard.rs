@@ -1,5 +1,6 @@
 //! The space of retired generations: which are purged early, and when their rows have left the files.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
@@ -78,30 +79,41 @@ impl Storage {
         })
     }
 
-    /// Lets maintenance discard the purged and swept generations without the usual delay, and returns whether their
-    /// rows have left all segments. The files then go with the checkpoint that an erasure waits for.
-    pub(crate) fn expedite_discards(&self) -> bool {
+    /// Lets maintenance discard removed generations without the usual delay. Returns whether the rows have left all
+    /// segments that are purged or swept, or that a removal before the erasures in `commits` has discarded without
+    /// the recycle bin. The files then go with the checkpoint that an erasure waits for.
+    pub(crate) fn expedite_discards(&self, commits: &VersionVector) -> bool {
         let state = self.state.load();
-        let has_purged_rows = state.list_tables().any(|(_, table)| state.has_purged_rows(table));
-        let was_awaited = self.is_discard_awaited.swap(has_purged_rows, Ordering::Relaxed);
-        if was_awaited && !has_purged_rows {
+        let has_awaited_rows = state.replicas.values().any(|replica| {
+            let erased_catalog = LazyCell::new(|| {
+                replica.build_catalog(&replica.erasures.join_dependencies(commits))
+            });
+            replica.tables.iter().any(|(&id, table)| {
+                state.has_removed_rows(table)
+                    && (state.catalog.is_purged_or_swept(id)
+                        || erased_catalog.find_drop(id).is_some_and(|seen| !seen.is_empty()))
+            })
+        });
+        let was_awaited = self.is_discard_awaited.swap(has_awaited_rows, Ordering::Relaxed);
+        if was_awaited && !has_awaited_rows {
             let mut writer = self.writer.lock();
             writer.erasure_file_number = self.files.allocate_number();
             writer.merge_count += 1;
         }
-        !has_purged_rows
+        !has_awaited_rows
     }
 }
 
 impl State {
     fn has_purged_rows(&self, table: &Table) -> bool {
-        let id = table.schema.id;
-        self.catalog.find_drop(id).filter(|_| self.catalog.is_purged_or_swept(id)).is_some_and(
-            |seen| {
-                table.segments.iter().any(|segment| {
-                    !segment.has_operations() || segment.commits.get_summary().intersects(seen)
-                })
-            },
-        )
+        self.catalog.is_purged_or_swept(table.schema.id) && self.has_removed_rows(table)
+    }
+
+    fn has_removed_rows(&self, table: &Table) -> bool {
+        self.catalog.find_drop(table.schema.id).is_some_and(|seen| {
+            table.segments.iter().any(|segment| {
+                !segment.has_operations() || segment.commits.get_summary().intersects(seen)
+            })
+        })
     }
 }

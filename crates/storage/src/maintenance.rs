@@ -439,8 +439,7 @@ impl Storage {
                 continue;
             }
             let drop_time = maintenance.drop_times.entry((partition, id)).or_insert(now);
-            let is_awaited = state.catalog.is_purged_or_swept(id)
-                && self.is_discard_awaited.load(Ordering::Relaxed);
+            let is_awaited = self.is_discard_awaited.load(Ordering::Relaxed);
             if now.abs_diff(*drop_time) < delay && !is_awaited {
                 continue;
             }

@@ -67,6 +67,21 @@ impl MergePolicy {
         })
     }
 
+    /// Returns a merge of blocks in the logs before the file `file_number`, which cannot wait for a pause of the load.
+    pub fn choose_blocks_before(self, table: &Table, file_number: u64) -> Option<MergeInputs> {
+        let is_selected = |segment: &Arc<StoredSegment>| {
+            segment.find_log_number().is_some_and(|number| number < file_number)
+        };
+        if !table.segments.iter().any(is_selected) {
+            return None;
+        }
+        list_groups(table).find_map(|mut blocks| {
+            blocks.retain(is_selected);
+            let inputs = self.take_full_prefix(&blocks).unwrap_or(blocks);
+            (!inputs.is_empty()).then(|| restore_key_order(inputs))
+        })
+    }
+
     /// Returns whether a tier holds the inputs of two merges.
     pub fn has_backlog(self, table: &Table) -> bool {
         // Most tables are too small for either condition, and need no grouping.

@@ -92,7 +92,7 @@ pub struct Storage {
     /// Whether the last checkpoint has failed because the disk was full.
     pub(crate) lacks_checkpoint_space: AtomicBool,
     pub(crate) erasure_progress: ErasureProgress,
-    /// Whether a `VACUUM` waits for the discard of purged generations.
+    /// Whether a `VACUUM` waits for the discard of removed generations.
     pub(crate) is_discard_awaited: AtomicBool,
 }
 

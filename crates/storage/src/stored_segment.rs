@@ -205,7 +205,15 @@ impl StoredSegment {
 
     /// Returns whether this is a block whose only durable copy is in the log.
     pub fn is_in_log(&self) -> bool {
-        self.log_copy.is_some() || matches!(self.location.get_file(), Some(FileId::Log(_)))
+        self.find_log_number().is_some()
+    }
+
+    /// Returns the number of that log.
+    pub fn find_log_number(&self) -> Option<u64> {
+        match self.log_copy.as_ref().map(|copy| copy.file).or(self.location.get_file())? {
+            FileId::Log(number) => Some(number),
+            FileId::Segment(_) => None,
+        }
     }
 
     /// Returns the rows at the strictly ascending `row_indices`, with the columns of `schema`.

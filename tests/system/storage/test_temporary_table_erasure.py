@@ -34,9 +34,9 @@ def check_vacuum_erases_the_copy(start_cluster, persistence, removal):
     assert run_vacuum(administrator) or find_files(cluster, secret[:32]) == []
 
 
-@pytest.mark.xfail(strict=True, reason="VACUUM waits only for purged tables")
-def test_vacuum_erases_the_rows_of_a_dropped_temporary_table(start_cluster):
-    check_vacuum_erases_the_copy(start_cluster, "TEMPORARY", "DROP TABLE customer_copy")
+@pytest.mark.parametrize("command", ["DROP TABLE", "TRUNCATE"], ids=["drop", "truncate"])
+def test_vacuum_erases_the_rows_of_a_dropped_temporary_table(start_cluster, command):
+    check_vacuum_erases_the_copy(start_cluster, "TEMPORARY", f"{command} customer_copy")
 
 
 def test_vacuum_erases_the_rows_of_a_dropped_temporary_table_control(start_cluster):

@@ -254,7 +254,6 @@ def test_vacuum_warns_if_the_replicas_of_a_deleted_row_are_unreachable(start_clu
         )
 
 
-@pytest.mark.xfail_cases("100", reason="a known issue")
 @pytest.mark.load_sensitive
 @pytest.mark.parametrize("free_mib", [100, pytest.param(256, id="control")])
 def test_vacuum_finishes_beside_small_copies(small_cluster, free_mib):

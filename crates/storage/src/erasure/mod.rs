@@ -122,7 +122,7 @@ impl Erasures {
     }
 
     /// Returns the erasures in `commits` with their frontiers, and the commits of their markers.
-    fn join_dependencies(&self, commits: &VersionVector) -> VersionVector {
+    pub fn join_dependencies(&self, commits: &VersionVector) -> VersionVector {
         let mut dependencies = self.join_frontiers(commits);
         dependencies.join(commits);
         self.list_erasures(commits).for_each(|erasure| dependencies.join(&erasure.dependencies));

@@ -6,7 +6,7 @@
 //! 1. Each table with a deletion or a marked write refuses the cuts that lack the erasure (I6), and replays the deleted
 //!    keys, so that their summaries and conflict flags depend on no erased operation.
 //! 2. Each segment with an erased operation, or with an outdated row of such a key, is rewritten.
-//! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log.
+//! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log, whose blocks are merged first.
 
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use crate::expiry::Release;
 use crate::files::FileId;
 use crate::keys::KeyBatch;
 use crate::maintenance::BatchSize;
+use crate::merge::Omission;
 use crate::replica::{Replica, Table};
 use crate::state::State;
 use crate::storage::Storage;
@@ -47,7 +48,7 @@ impl Storage {
         if let Some(error) = self.maintenance.try_lock().and_then(|idle| idle.get_failure()) {
             return Err(error);
         }
-        let is_discarded = self.expedite_discards();
+        let is_discarded = self.expedite_discards(commits);
         if !state.replicas.values().all(|found| found.erasures.finished_commits.covers(commits)) {
             let now = self.clock.get_unix_microseconds();
             let release_time = now.wrapping_sub(self.options.discard_delay_microseconds);
@@ -149,7 +150,25 @@ impl Storage {
             }
             return Ok(true);
         }
-        Ok(false)
+        drop(state);
+        self.merge_blocks_of_erased_logs()
+    }
+
+    /// Merges some blocks of the logs that precede the last erasure, which stay while they hold a block of any
+    /// table. Returns false if there are none, or if the disk has no room for them.
+    fn merge_blocks_of_erased_logs(&self) -> SqlResult<bool> {
+        let (file_number, policy) =
+            (self.writer.lock().erasure_file_number, self.build_merge_policy());
+        let merge = self.state.load().list_tables().find_map(|(replica, table)| {
+            let inputs = policy.choose_blocks_before(table, file_number)?;
+            let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
+            self.check_merge_space(byte_count).ok()?;
+            Some((replica.partition.id, table.schema.id, table.discarded.clone(), inputs))
+        });
+        let Some((partition, id, discarded, inputs)) = merge else { return Ok(false) };
+        self.run_background_merge(partition, id, inputs, Omission::Commits(discarded.as_ref()))?;
+        self.erasure_progress.add_step();
+        Ok(true)
     }
 
     fn run_rewrite_batch(&self, rewrites: &mut Vec<Rewrite>) -> SqlResult<()> {
