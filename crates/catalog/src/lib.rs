@@ -48,7 +48,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use rumordb_types::provenance::Position;
-use rumordb_types::{CommitId, Cut, Mutation, TableId, VersionVector};
+use rumordb_types::{ColumnId, CommitId, Cut, Mutation, TableId, VersionVector};
 
 use self::entry::Entry;
 use self::names::{NameClaims, NameVersions};
@@ -256,6 +256,12 @@ impl Catalog {
     /// if it has not ended or is in the recycle bin. Rows of any other commit are conflicts.
     pub fn find_drop(&self, table: TableId) -> Option<&VersionVector> {
         self.ended_generations.get(&table).filter(|_| self.find_retired_generation(table).is_none())
+    }
+
+    /// Returns the columns that were added to the table with the generation `table`, in the order of its definition.
+    pub fn list_added_columns(&self, table: TableId) -> Vec<ColumnId> {
+        let alterations = self.alterations.get(self.original_ids.get(&table).unwrap_or(&table));
+        alterations.iter().flat_map(|all| &all.added_columns).map(|(id, _)| *id).collect()
     }
 
     /// Returns the alterations of the table with the generation `table`, if they rename or drop anything.

@@ -8,6 +8,6 @@ and another `{"id": 7, "y": null, "x": 1}`. The conflict's id and values are equ
 **Cause.** `build_conflict` in `storage/src/conflicts/search.rs` names the values in the column order of the replica's schema, which is the order in which
 the replica has learned of the columns. Only the export sorts them.
 
-**Fix.** Open.
+**Fix.** `build_conflict` sorts the added columns by their order in the catalog. A first attempt took that order from `find_alterations`, which returns nothing for a table that has only added columns.
 
 **Test.** `test_replicas_list_lost_values_in_one_order` in `storage/test_erasure.py`.

@@ -465,7 +465,6 @@ def test_vacuum_erases_a_row_that_was_deleted_before_a_truncate(start_cluster, i
     assert warnings or find_files(cluster, value) == []
 
 
-@pytest.mark.xfail_cases("concurrent", reason="a known issue")
 @pytest.mark.parametrize("is_concurrent", [True, False], ids=["concurrent", "control"])
 def test_replicas_list_lost_values_in_one_order(start_cluster, is_concurrent):
     cluster = start_cluster()

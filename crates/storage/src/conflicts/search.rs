@@ -7,7 +7,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_catalog::{Catalog, RetiredGeneration};
-use rumordb_types::{CommitId, Seals, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{ColumnId, CommitId, Seals, SqlResult, TableSchema, VersionVector};
 
 use super::hidden_values::HiddenValues;
 use super::late_rows::{LateRow, find_erased_row};
@@ -74,6 +74,8 @@ pub(super) struct ConflictSearch<'a> {
     seals: &'a Seals,
     seen_by_drop: Option<&'a VersionVector>,
     alterations: Option<AlteredColumns<'a>>,
+    /// The added columns in the order of the catalog. Their order in `table` depends on the replica.
+    added_columns: Vec<ColumnId>,
     /// The schema of `table` with the current names.
     renamed_schema: Arc<TableSchema>,
     /// The commits whose deletions erase operations.
@@ -199,6 +201,7 @@ impl<'a> ConflictSearch<'a> {
             seals,
             seen_by_drop,
             alterations,
+            added_columns: catalog.list_added_columns(table.schema.id),
             renamed_schema,
             erasing_commits,
             has_summaries,
@@ -450,6 +453,11 @@ impl<'a> ConflictSearch<'a> {
             schema = alterations.resolve_duplicate_names(schema, &mut conflict);
         }
         let schema = &*schema;
+        for values in [&mut conflict.lost_values, &mut conflict.winning_values] {
+            values.sort_by_cached_key(|(index, _)| {
+                self.added_columns.iter().position(|id| *id == schema.columns[*index].id)
+            });
+        }
         let identity = (schema.id, key, commit, index_in_commit, conflict.kind, &conflict.losers);
         Some(Conflict {
             id: format_id(hash_distribution_key(schema, key), hash_to_integer(&identity)),
@@ -458,6 +466,7 @@ impl<'a> ConflictSearch<'a> {
             kind: conflict.kind,
             lost_values: name_values(schema, conflict.lost_values),
             winning_values: name_values(schema, conflict.winning_values),
+            restored_row: None,
         })
     }
 }

@@ -31,7 +31,9 @@ impl Session {
         };
         let mut dump = self.node.run_planning(parse_dump).await?;
         let rows = std::mem::take(&mut dump.conflicts);
-        if let Some(mutation) = self.node.run_planning(|| build_conflict_restoration(rows)).await? {
+        let catalog = self.snapshot.catalog.clone();
+        let build_mutation = move || build_conflict_restoration(&catalog, rows);
+        if let Some(mutation) = self.node.run_planning(build_mutation).await? {
             self.transaction.writes.add_mutation(&self.node, mutation)?;
         }
         for name in &dump.schemas {
