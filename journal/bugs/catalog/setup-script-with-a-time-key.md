@@ -12,3 +12,7 @@ Each side chooses the generation of its rows before it knows of the other. Two r
 A reload that has no rows could yield, but the catalog does not know which generations have rows.
 
 **Test.** `test_setup_script_keeps_the_concurrent_rows_of_a_table_with_a_time_key` in `catalog/test_concurrent_creations.py`.
+
+The same holds for a table without a key (`test_setup_script_keeps_the_rows_of_a_concurrent_if_not_exists`). Starting the generation only at the script's first write would keep these rows,
+but would then remove those that other connections write before it, without any fault. A complete fix needs a table that reads [two generations](staged-first-load-replaces-rows.md).
+The present result equals the serial order in which the `DROP` comes last, and lists the rows.

@@ -11,3 +11,12 @@
 **What remains.** The rows of an equal table at a cut-off node are still listed instead of kept. A table has one generation, and staged rows cannot be in the shared one, where every session could read them.
 
 **Test.** `test_staged_first_load_keeps_the_rows_of_an_equal_table` and `test_append_to_an_equal_table_fails_after_a_staged_first_load` in `tests/system/writes/test_staged_rows.py`.
+
+**Options for the rest.** None was built. The result follows the rule for copies, because the rows lose only across a network partition and are listed, but a small load would keep them.
+
+| option | obstacle |
+| --- | --- |
+| Refuse a staged first load during an outage. | A network partition must refuse no write. |
+| Stage the rows in the shared generation. | An equal table would show them before the commit, and a rollback could not sweep them. |
+| Insert the listed rows into the adopted generation after the heal. | They are invisible until then, and two nodes that both do it can undo a later deletion. |
+| Let a table read two generations. | It is the complete fix, but changes every scan, lookup, merge and digest. |
