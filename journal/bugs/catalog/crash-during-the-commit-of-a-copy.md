@@ -29,3 +29,4 @@ The others cannot tell that from a crash, and must accept writes. A cut-off hold
 After a fault during the commit of a copy, the writes to its table wait at least 2 s longer.
 
 **Tests.** `tests/system/catalog/test_crash_during_copy.py`. Its four cases with a crash failed before the fix. The pause is an expected failure, and no test shows the repeated renewal, whose window is a few milliseconds.
+The simulator's 226 tests also passed in one run in which every third commit of its histories went to its mirror first.
