@@ -108,7 +108,6 @@ def test_privilege_script_replaces_a_grant_to_public(start_cluster, has_revocati
     assert fetch_rows(cluster.connect(user="store_7", password="secret"), "TABLE sales_0") == []
 
 
-@pytest.mark.xfail_cases("revocation", reason="a known issue")
 @pytest.mark.parametrize("has_revocation", [True, False], ids=["revocation", "control"])
 def test_large_grant_with_one_revoked_privilege_stays_within_the_memory_limit(
     start_cluster, has_revocation
@@ -122,6 +121,20 @@ def test_large_grant_with_one_revoked_privilege_stays_within_the_memory_limit(
         connection.execute(f"GRANT SELECT, INSERT ON {ALL_TABLES} TO {', '.join(ROLES)}")
     time.sleep(3)  # The replicas apply the commit.
     assert cluster.peak_memory_mib <= 256
+
+
+def test_grant_at_the_limit_restores_revoked_privileges_and_as_many_new_ones(start_cluster):
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    connection, roles = create_roles_and_tables(cluster, 30), ", ".join(ROLES)
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        for index in range(1, 30):
+            connection.execute(f"GRANT SELECT, INSERT, UPDATE, DELETE ON sales_{index} TO {roles}")
+    for table in ["sales_0", "sales_29"]:
+        connection.execute(f"REVOKE TRUNCATE, DELETE ON {table} FROM {roles}")
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute(f"GRANT ALL ON sales_0 TO {roles}")
+    connection.execute(f"GRANT TRUNCATE, DELETE, SELECT, INSERT ON sales_0 TO {roles}")
+    assert fetch_rows(cluster.connect(user="store_7", password="secret"), "TABLE sales_0") == []
 
 
 @pytest.mark.parametrize("table_count", [30, 2], ids=["many_tables", "control"])

@@ -122,16 +122,18 @@ impl Session {
         let grantees: Vec<_> = names.map(find_grantee).try_collect()?;
         let permissions = self.list_permissions(&change.target, &grantees)?.into_iter();
         let mut permissions = permissions.sorted().dedup().collect_vec();
-        // To refuse the `GRANT` that follows a script's `REVOKE` would lock its roles out.
-        if change.is_grant
-            && self.check_grant_size(permissions.len()).is_err()
-            && !permissions.iter().any(|&permission| access.is_revoked(permission))
-        {
+        if change.is_grant && self.check_grant_size(permissions.len()).is_err() {
+            // To refuse the `GRANT` that follows a script's `REVOKE` would lock its roles out. So each revoked
+            // permission exempts itself and one more, such as that of a table which the `REVOKE` has omitted.
+            let exempt_count =
+                2 * permissions.iter().filter(|&&permission| access.is_revoked(permission)).count();
             // A script that repeats its grants still works at the limit.
-            if self.check_catalog_is_complete(DdlKind::Access).is_ok() {
+            if exempt_count < permissions.len()
+                && self.check_catalog_is_complete(DdlKind::Access).is_ok()
+            {
                 permissions.retain(|&permission| !access.has_permission(permission));
             }
-            self.check_grant_size(permissions.len())?;
+            self.check_grant_size(permissions.len().saturating_sub(exempt_count))?;
         }
         let build_change =
             |permission| access.build_permission_change(permission, change.is_grant, generate_id());
