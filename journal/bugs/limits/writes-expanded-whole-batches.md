@@ -9,6 +9,7 @@ and `RETURNING`, `ON CONFLICT`, a key change or a `COPY` on a table of 1,500 col
 
 **Fix.** `slice_batches` divides the input of each such conversion so that one slice adds at most 2 MiB. An upsert reserves its assignments before it binds them, and `VALUES`
 checks the memory of its defaults before it is planned. An insert of under 10,000 rows writes blocks if its rows would take more memory than a commit may, or than the pool has.
+`COPY ... TO` slices its rows by the length of its `NULL` string.
 
 **First attempt.** With slices alone, three cases still reached 267 to 278 MiB: the rows filled the pool, which does not count the scan's batches of 1,500 columns.
 So an `UPDATE` or `DELETE` also checks the free memory of the process after each large slice.
@@ -16,6 +17,6 @@ So an `UPDATE` or `DELETE` also checks the free memory of the process after each
 **Cost.** Writes to tables of more than about eight columns convert shorter batches, which was not timed. An upsert with a condition reserves assignments for all its rows.
 `RETURNING id` still keeps whole rows, so it fails with `53200` for thousands of very wide ones.
 
-**Not tried.** The same test saw two more cases once each: an Arrow `COPY` of `jsonb` texts that grow when they are normalized, and `COPY ... TO` with a `NULL` string of 100 KB.
+**Not tried.** The same test once saw an Arrow `COPY` of `jsonb` texts that grow when they are normalized, such as `1e999`.
 
 **Tests.** `limits/test_wide_assignments.py` and `limits/test_wide_table_writes.py`.

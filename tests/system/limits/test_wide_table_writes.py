@@ -73,3 +73,11 @@ def test_values_with_long_defaults_stay_within_memory_limit(start_cluster):
     with pytest.raises(psycopg.errors.OutOfMemory):
         cluster.connect().execute(f"INSERT INTO letters (id) VALUES {rows}")
     assert_memory_is_within_limit(cluster)
+
+
+def test_export_with_a_long_null_string_stays_within_memory_limit(start_cluster):
+    cluster, null_text = start_cluster(1, memory_mib=256), "x" * 100_000
+    statement = f"COPY (SELECT NULL FROM generate_series(1, 8000)) TO STDOUT (NULL '{null_text}')"
+    with cluster.connect().cursor().copy(statement) as copy:
+        assert sum(map(len, copy)) == 8000 * (len(null_text) + 1)
+    assert_memory_is_within_limit(cluster)

@@ -9,7 +9,7 @@ use futures::{SinkExt, StreamExt, TryStreamExt};
 use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::{Message, PgWireFrontendMessage};
-use rumordb_sql::{PgType, ResultColumn};
+use rumordb_sql::{PgType, ResultColumn, check_allocation};
 use rumordb_statement::{CopyInPlan, Encoding, Node, Outcome, RowSource, Rows};
 use rumordb_types::{SqlError, SqlResult, SqlState};
 
@@ -145,9 +145,16 @@ impl Connection {
         Ok(self.send_rows(&mut cursor, None).await?.unwrap_or_default())
     }
 
-    async fn send_copy_data(&mut self, rows: Rows, format: CopyWriter) -> ProtocolResult<String> {
+    async fn send_copy_data(
+        &mut self,
+        mut rows: Rows,
+        format: CopyWriter,
+    ) -> ProtocolResult<String> {
         self.write_notices()?;
         format.0.check_forced_columns(&rows.columns)?;
+        let null_row_size = rows.columns.len() * format.0.null_text.len();
+        check_allocation(null_row_size)?;
+        rows.source = rows.source.slice_batches(null_row_size);
         let (code, column_count) = (i8::from(!format.0.has_lines()), rows.columns.len());
         let response =
             CopyOutResponse::new(code, column_count as i16, vec![code.into(); column_count]);

@@ -92,6 +92,11 @@ impl RowSource {
             Self::Stream(stream) => stream,
         }
     }
+
+    /// Divides the batches for a conversion that adds `added_row_size` bytes to each row.
+    pub fn slice_batches(self, added_row_size: usize) -> Self {
+        Self::Stream(super::bulk::slice_batches(self.into_stream(), added_row_size))
+    }
 }
 
 /// A `NOTICE`, or a `WARNING` if its state is not `00000`.
