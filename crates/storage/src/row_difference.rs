@@ -17,6 +17,11 @@ use crate::encoding::hash_to_bytes;
 use crate::snapshot::build_snapshot_from_version;
 use crate::{SnapshotPart, Storage, TableSnapshot};
 
+/// The memory of a hash in a set that has just grown.
+const BYTES_PER_HASH: u64 = 48;
+/// The memory of the hashes of one pass, as a divisor of the capacity of the caches.
+const HASH_MEMORY_DIVISOR: u64 = 4;
+
 impl Storage {
     /// Returns the rows at `cut` that `other_cut` lacks or has with other values. Fails with SQLSTATE 58R01
     /// if the replica cannot reproduce both.
@@ -34,14 +39,20 @@ impl Storage {
         }
         let replica = self.get_replica(partition)?;
         let read_snapshot = |cut| match replica.find_readable_table(schema.id, cut)? {
-            Some(table) => build_snapshot_from_version(&table, cut, None),
+            Some(table) => build_snapshot_from_version(&table, cut, None, Some(self)),
             None => Ok(TableSnapshot::default()),
         };
         let (snapshot, other) = (read_snapshot(cut)?, read_snapshot(other_cut)?);
         let mut difference = subtract_snapshot(&snapshot, &other).add_missing_columns(schema)?;
         if !difference.parts.is_empty() {
             let reverse = subtract_snapshot(&other, &snapshot).add_missing_columns(schema)?;
-            exclude_equal_rows(schema, &mut difference, &reverse)?;
+            let max_size =
+                (self.options.cache_byte_count as u64 / HASH_MEMORY_DIVISOR).max(1 << 20);
+            let pass_count = (reverse.count_rows() * BYTES_PER_HASH).div_ceil(max_size);
+            for pass_index in 0..pass_count {
+                let is_in_pass = |hash| u128::from_le_bytes(hash) as u64 % pass_count == pass_index;
+                exclude_equal_rows(schema, &mut difference, &reverse, is_in_pass)?;
+            }
         }
         Ok(difference)
     }
@@ -60,14 +71,16 @@ fn subtract_snapshot(snapshot: &TableSnapshot, other: &TableSnapshot) -> TableSn
     TableSnapshot { parts: parts.collect() }
 }
 
+/// Removes the rows of `snapshot` that `other` has too, if their hashes satisfy `is_in_pass`.
 fn exclude_equal_rows(
     schema: &TableSchema,
     snapshot: &mut TableSnapshot,
     other: &TableSnapshot,
+    is_in_pass: impl Fn([u8; 16]) -> bool,
 ) -> SqlResult<()> {
     let mut hashes = HashSet::new();
     for part in &other.parts {
-        visit_row_hashes(schema, part, |_, hash| _ = hashes.insert(hash))?;
+        visit_row_hashes(schema, part, |_, hash| hashes.extend(is_in_pass(hash).then_some(hash)))?;
     }
     if hashes.is_empty() {
         return Ok(());

@@ -5,21 +5,29 @@
 //! have an operation in one but not the other. If that is the key's only operation, its row is
 //! excluded or added. The row of any other such key is computed (`lookup`).
 
+mod computed_rows;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_segment::Segment;
+use rumordb_types::provenance::measure_values;
 use rumordb_types::{SqlResult, TableSchema, VersionVector};
 
+use self::computed_rows::ComputedSegments;
+use crate::Storage;
 use crate::keys::{BatchSizer, KeyBatch, MAX_KEY_BATCH_SIZE};
 use crate::lookup::compute_summaries;
+use crate::operation::Key;
 use crate::replica::Table;
 use crate::stored_segment::{RowFlags, StoredSegment, encode_rows};
 
 /// Readers cache indexes of the newest segments, so an earlier version must save this many operations.
 const MIN_SAVED_OPERATION_COUNT: u64 = 8192;
+/// The size of the keys whose rows are computed in one round.
+const MAX_ROUND_KEY_BYTES: usize = 4 << 20;
 
 /// The rows of a table in one partition at one cut, each exactly once.
 #[derive(Clone, Debug, Default)]
@@ -55,9 +63,28 @@ impl TableSnapshot {
     }
 }
 
+impl Storage {
+    /// Does what [`build_snapshot`] does, but the computed rows spill to the disk if they are many.
+    pub(crate) fn build_snapshot(
+        &self,
+        table: &Table,
+        cut: &VersionVector,
+    ) -> SqlResult<TableSnapshot> {
+        build_snapshot_from_nearest_version(table, cut, Some(self))
+    }
+}
+
 pub(crate) fn build_snapshot(table: &Table, cut: &VersionVector) -> SqlResult<TableSnapshot> {
+    build_snapshot_from_nearest_version(table, cut, None)
+}
+
+fn build_snapshot_from_nearest_version(
+    table: &Table,
+    cut: &VersionVector,
+    storage: Option<&Storage>,
+) -> SqlResult<TableSnapshot> {
     let version_index = table.find_nearest_version(cut, MIN_SAVED_OPERATION_COUNT)?;
-    build_snapshot_from_version(table, cut, Some(version_index))
+    build_snapshot_from_version(table, cut, Some(version_index), storage)
 }
 
 /// Starts from the version with `version_index`, or from the table itself if there is none.
@@ -65,6 +92,7 @@ pub(crate) fn build_snapshot_from_version(
     table: &Table,
     cut: &VersionVector,
     version_index: Option<usize>,
+    storage: Option<&Storage>,
 ) -> SqlResult<TableSnapshot> {
     let version = version_index.and_then(|index| table.versions.get(index));
     let (mut segments, mut excluded) = (Vec::new(), Vec::new());
@@ -84,7 +112,7 @@ pub(crate) fn build_snapshot_from_version(
             add_part(segment, segment.commits.find_rows_outside(cut)?)?;
         }
     }
-    let mut stale_keys = HashSet::new();
+    let mut stale_segments = Vec::new();
     for segment in &table.segments {
         let RowFlags { replayed, pending, .. } = &segment.flags;
         let outside = segment.commits.find_rows_outside(cut)?;
@@ -100,26 +128,37 @@ pub(crate) fn build_snapshot_from_version(
                 (stale_rows, segment.list_all_rows() - first_inserts)
             }
         };
-        for row_indices in &stale_rows.iter().chunks(MAX_KEY_BATCH_SIZE) {
-            stale_keys.extend(segment.read_keys(&row_indices.collect_vec())?.into_iter().dedup());
+        if !stale_rows.is_empty() {
+            stale_segments.push((&**segment, stale_rows));
         }
         if segment.kind.has_rows() {
             add_part(segment, invisible)?;
         }
     }
     let mut computed_parts = Vec::new();
-    BatchSizer::default().process_keys(&table.schema, stale_keys, |batch| {
-        let summaries = compute_summaries(table, batch, cut)?;
-        let rows = summaries.into_iter().filter_map(|summary| summary.state.row).collect_vec();
-        for (segment, excluded) in segments.iter().zip(&mut excluded) {
-            exclude_keys(segment, batch, excluded)?;
-        }
-        if !rows.is_empty() {
-            let segment = Arc::new(Segment::open_bytes(encode_rows(&table.schema, &rows)?)?);
-            computed_parts.push(SnapshotPart { segment, excluded_rows: None });
-        }
-        Ok(())
-    })?;
+    let (mut sizer, mut computed_segments) =
+        (BatchSizer::default(), ComputedSegments::new(storage));
+    while !stale_segments.is_empty() {
+        let keys = take_stale_keys(&mut stale_segments)?;
+        sizer.process_keys(&table.schema, keys, |batch| {
+            let summaries = compute_summaries(table, batch, cut)?;
+            let rows = summaries.into_iter().filter_map(|summary| summary.state.row).collect_vec();
+            for (segment, excluded) in segments.iter().zip(&mut excluded) {
+                exclude_keys(segment, batch, excluded)?;
+            }
+            // A later round must not compute these keys again.
+            for (segment, stale_rows) in &mut stale_segments {
+                for found in batch.find_rows(segment)?.iter_range(0..segment.get_row_count()) {
+                    stale_rows.remove(found.row_index);
+                }
+            }
+            if !rows.is_empty() {
+                let segment = computed_segments.open_segment(encode_rows(&table.schema, &rows)?)?;
+                computed_parts.push(SnapshotPart { segment: segment.into(), excluded_rows: None });
+            }
+            Ok(())
+        })?;
+    }
     let stored_parts = segments.iter().zip(excluded).filter_map(|(segment, excluded)| {
         (excluded.len() < u64::from(segment.get_row_count())).then(|| SnapshotPart {
             segment: segment.data.clone(),
@@ -127,6 +166,27 @@ pub(crate) fn build_snapshot_from_version(
         })
     });
     Ok(TableSnapshot { parts: stored_parts.chain(computed_parts).collect() })
+}
+
+/// Removes rows from `stale_segments` until their keys have [`MAX_ROUND_KEY_BYTES`], and returns those keys.
+fn take_stale_keys(
+    stale_segments: &mut Vec<(&StoredSegment, RoaringBitmap)>,
+) -> SqlResult<HashSet<Key>> {
+    let (mut keys, mut byte_count) = (HashSet::new(), 0);
+    while byte_count < MAX_ROUND_KEY_BYTES
+        && let Some((segment, stale_rows)) = stale_segments.last_mut()
+    {
+        let row_indices = stale_rows.iter().take(MAX_KEY_BATCH_SIZE).collect_vec();
+        if let Some(&last_index) = row_indices.last() {
+            stale_rows.remove_range(..=last_index);
+            for key in segment.read_keys(&row_indices)?.into_iter().dedup() {
+                let size = size_of::<Key>() + measure_values(&key);
+                byte_count += usize::from(keys.insert(key)) * size;
+            }
+        }
+        stale_segments.pop_if(|(_, stale_rows)| stale_rows.is_empty());
+    }
+    Ok(keys)
 }
 
 /// Adds the rows of `segment` that have the keys of `batch` to `excluded`.

@@ -2,10 +2,9 @@
 
 import time
 
-import psycopg
 import pytest
 from support.cluster import fetch_value
-from support.resources import OUT_OF_MEMORY, assert_memory_is_within_limit
+from support.resources import assert_memory_is_within_limit
 
 
 def create_wide_items(connection, row_count):
@@ -39,10 +38,7 @@ def check_read_at_old_cut(start_cluster, delay_seconds):
     raise_prices(writer, row_count)
     time.sleep(delay_seconds)
     cluster.reset_peak_memory()
-    try:
-        assert reader.execute(query).fetchone() == (row_count, 0)
-    except psycopg.Error as error:
-        assert error.sqlstate == OUT_OF_MEMORY or cluster.guard_killed_indexes, error
+    assert reader.execute(query).fetchone() == (row_count, 0)
     assert_memory_is_within_limit(cluster)
 
 
@@ -62,18 +58,35 @@ def check_changes(start_cluster, changed_row_count):
     cut = fetch_value(connection, "SELECT rumordb.current_cut()")
     raise_prices(connection, changed_row_count)
     cluster.reset_peak_memory()
-    try:
-        query = "SELECT sum(rumordb_sign * price) FROM rumordb.changes('items', %s)"
-        assert fetch_value(connection, query, [cut]) == changed_row_count
-    except psycopg.Error as error:
-        assert error.sqlstate == OUT_OF_MEMORY or cluster.guard_killed_indexes, error
+    query = "SELECT sum(rumordb_sign * price) FROM rumordb.changes('items', %s)"
+    assert fetch_value(connection, query, [cut]) == changed_row_count
     assert_memory_is_within_limit(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="all changed rows are held in memory")
 def test_changes_of_many_rows_stay_within_memory_limit(start_cluster):
     check_changes(start_cluster, changed_row_count=600_000)
 
 
 def test_changes_of_many_rows_stay_within_memory_limit_control(start_cluster):
     check_changes(start_cluster, changed_row_count=50_000)
+
+
+def test_changes_of_many_rewritten_rows_have_each_row_once(start_cluster):
+    """Each key has two operations in different segments, and those of the odd keys restore the row."""
+    cluster, row_count = start_cluster(node_count=1, memory_mib=128), 300_000
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE items (item_id bigint PRIMARY KEY, price int, label text)")
+    connection.execute(
+        f"INSERT INTO items SELECT id, 0, md5(id::text) FROM generate_series(1, {row_count}) id"
+    )
+    cut = fetch_value(connection, "SELECT rumordb.current_cut()")
+    for price in ["1", "2 - 2 * (item_id % 2)"]:
+        for start in range(0, row_count, 25_000):
+            connection.execute(
+                f"UPDATE items SET price = {price} WHERE item_id BETWEEN {start + 1} AND {start + 25_000}"
+            )
+    query = """SELECT rumordb_sign, price, count(*), sum(item_id) FROM rumordb.changes('items', %s)
+        WHERE label = md5(item_id::text) GROUP BY 1, 2 ORDER BY 1"""
+    totals = (row_count // 2, sum(range(2, row_count + 1, 2)))
+    assert connection.execute(query, [cut]).fetchall() == [(-1, 0, *totals), (1, 2, *totals)]
+    assert_memory_is_within_limit(cluster)
