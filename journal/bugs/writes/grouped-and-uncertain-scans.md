@@ -24,7 +24,7 @@ compares the value with each of them. Less knowledge about a query therefore add
 
 That removed the two tiers of lookups, the separate state of full scans, the ranking of evicted queries, and the seven maps of own writes.
 
-**False conflicts that went with it.** `GROUP BY`, `DISTINCT ON` of the key and `MATERIALIZED` keep each row. A scan after a write counts only for the rows that satisfy its condition. The comparison with the source
+**False conflicts that went with it.** `GROUP BY`, `DISTINCT ON` of the key and `MATERIALIZED` keep each row, and a `UNION` has the disjunction of its inputs' conditions. A scan after a write counts only for the rows that satisfy its condition. The comparison with the source
 of a copy supplies added columns and converts to `NUMERIC`.
 
 **Wrong guesses.** The first version discarded own increments once a scan had "returned" the row, which a later test of its condition could refute. One of 150 random histories then listed the session's own value.
@@ -33,8 +33,8 @@ The hash of a looked-up value first took the lower half of `hash_integer`, which
 **Cost.** A write reads its rows twice for each source with another cut, up to 33 of them, concurrently for a small commit. An aggregate such as `sum(quantity)` and an earlier query of another column are
 now lasting sources, so a connection that later sets that column without selecting it can list a false conflict, once for each value. A lookup keeps 5 bytes for each column.
 
-**Open, all false conflicts.** A `UNION` of two conditions is uncertain, because a table has one condition for each query. Two copies of a table without a key cannot be followed. `is_checked_insert` uses the cut of an
-earlier lookup, so an equal upsert is a `skipped_insert`.
+**Open, all false conflicts.** Two copies of a table without a key cannot be followed. `is_checked_insert` uses the cut of an
+earlier lookup, so an equal upsert is a `skipped_insert`. Exempting an upsert that has found its row was tried and undone: its client may have computed that value from the absence which the lookup has shown, and no count shows the value.
 
 **Tests.** `writes/test_random_lost_updates.py` decides from the results that a client has received which overwrites must be listed. `writes/test_grouped_and_uncertain_scans.py`, `writes/test_unshown_rows.py`,
 `writes/test_scans_after_own_writes.py`, `writes/test_queries_of_other_rows.py` and `writes/test_false_conflicts_after_copies.py` have the single cases.

@@ -31,12 +31,13 @@ UNCERTAIN_QUERIES = {
     "left_join": "SELECT stock.* FROM stock LEFT JOIN suppliers USING (id)",
     "control": "SELECT * FROM stock",
 }
-# These have no join and no LIMIT, and each returns all rows of the table.
+# These have no join and no LIMIT, and each returns row 1.
 COMPLETE_QUERIES = {
     "group_by": "SELECT id, quantity FROM stock GROUP BY id, quantity",
     "distinct_on": "SELECT DISTINCT ON (id) id, quantity FROM stock ORDER BY id",
     "materialized": "WITH items AS MATERIALIZED (SELECT * FROM stock) SELECT * FROM items",
     "union": "SELECT * FROM stock WHERE id = 1 UNION ALL SELECT * FROM stock WHERE id > 1",
+    "sorted_union": "SELECT id, quantity FROM stock WHERE id < 5 UNION SELECT id, quantity FROM stock WHERE id = 9 ORDER BY 1",
     "control": "SELECT * FROM stock",
 }
 
@@ -65,12 +66,6 @@ def test_lost_update_that_restores_the_value_of_an_earlier_lookup_is_listed(star
     assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 10})]
 
 
-@pytest.mark.xfail_cases(
-    "union",
-    strict=True,
-    raises=AssertionError,
-    reason="the scan does not replace the earlier query of the row",
-)
 @pytest.mark.parametrize("query", COMPLETE_QUERIES.values(), ids=COMPLETE_QUERIES)
 def test_overwrite_of_a_value_that_a_repeated_query_has_returned_is_no_conflict(
     start_cluster, query
@@ -109,3 +104,24 @@ def test_lost_update_is_listed_if_the_first_uncertain_scan_precedes_its_row(star
         run_until_visible(other, statement)
     editor.execute("DELETE FROM stock WHERE id = 1")
     assert [values["quantity"] for _, values in fetch_lost_values(editor)] == [50]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM stock WHERE id = 2 UNION ALL SELECT * FROM stock WHERE id > 2",
+        "SELECT id FROM stock WHERE id = 1 UNION SELECT quantity FROM stock WHERE id > 1",
+        "SELECT * FROM stock WHERE id = 1 UNION SELECT * FROM stock WHERE id > 1 ORDER BY id DESC LIMIT 5",
+        "SELECT * FROM stock WHERE id = 1 INTERSECT SELECT * FROM stock WHERE id > 1",
+        "SELECT * FROM stock WHERE id > 0 EXCEPT SELECT * FROM stock WHERE id = 1",
+        "SELECT id FROM (SELECT * FROM stock WHERE id = 1 UNION ALL SELECT * FROM stock WHERE id > 1) s",
+    ],
+    ids=["other_rows", "other_column", "limit", "intersect", "except", "projection"],
+)
+def test_set_operation_without_a_value_hides_no_lost_update(start_cluster, query):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    editor.execute(LOOKUP)
+    run_until_visible(other, UPDATE.format(50))
+    editor.execute(query)
+    run_until_visible(editor, UPDATE.format(9))
+    assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 50})]

@@ -46,6 +46,8 @@ class History:
         self.statements, self.values, self.expected_values = [], {}, []
         # For each value that the editor has received since it has set it, whether the other client has changed it.
         self.is_outdated = {}
+        # The entry of each value before the open transaction has first set it.
+        self.overwritten_states = {}
         self.editor.execute("DISCARD ALL")
         columns = "id int PRIMARY KEY, quantity int, price int, label text"
         self.run_other_statement(f"CREATE TABLE {self.table} ({columns}); {self.build_load()}")
@@ -99,6 +101,7 @@ class History:
             expression = self.generator.choice(DERIVED_VALUES).format(column=column)
             self.values[cell] += 1
         else:
+            self.overwritten_states.setdefault(cell, self.is_outdated.get(cell))
             if self.is_outdated.pop(cell, False):
                 self.expected_values.append((column, self.values[cell]))
             expression = self.values[cell] = next(self.numbers)
@@ -111,10 +114,21 @@ class History:
             if self.has_other_writer and self.generator.random() < 0.3:
                 self.run_other_step()
             else:
-                self.statements.append("BEGIN")
-                with self.editor.transaction():
-                    for _ in range(self.generator.choice([1, 1, 3])):
-                        self.run_editor_step()
+                self.run_transaction()
+
+    def run_transaction(self):
+        end = self.generator.choice(["COMMIT"] * 5 + ["ROLLBACK"])
+        earlier_state = dict(self.values), list(self.expected_values)
+        self.overwritten_states.clear()
+        self.editor.execute("BEGIN")
+        for _ in range(self.generator.choice([1, 1, 3])):
+            self.run_editor_step()
+        self.statements.append(end)
+        self.editor.execute(end)
+        if end == "ROLLBACK":
+            self.values, self.expected_values = earlier_state
+            states = {**self.is_outdated, **self.overwritten_states}
+            self.is_outdated = {cell: state for cell, state in states.items() if state is not None}
 
 
 @pytest.mark.parametrize("has_other_writer", [True, False], ids=["two_writers", "one_writer"])

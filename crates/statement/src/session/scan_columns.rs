@@ -91,6 +91,33 @@ pub(super) fn list_result_sources(
     sources
 }
 
+/// Returns the inputs of the unions at the root of `plan`, or else `plan`. The result has all their rows and columns.
+pub(super) fn list_union_branches(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+    let (mut pending, mut branches) = (vec![plan], Vec::new());
+    while let Some(plan) = pending.pop() {
+        let keeps_values = match plan {
+            LogicalPlan::Projection(projection) => {
+                let find_index = |item| find_input_column(plan, remove_aliases(item).try_as_col()?);
+                let sources = projection.expr.iter().filter_map(find_index);
+                let indices: HashSet<_> = sources.map(|(_, index)| index).collect();
+                indices.len() == projection.input.schema().fields().len()
+            }
+            LogicalPlan::Sort(sort) => sort.fetch.is_none(),
+            _ => matches!(
+                plan,
+                LogicalPlan::Distinct(Distinct::All(_))
+                    | LogicalPlan::SubqueryAlias(_)
+                    | LogicalPlan::Union(_)
+            ),
+        };
+        match keeps_values {
+            true => pending.extend(plan.inputs()),
+            false => branches.push(plan),
+        }
+    }
+    branches
+}
+
 /// Adds the columns from which `plan` computes `expression` to `pending`.
 fn add_operands<'a>(
     plan: &'a LogicalPlan,

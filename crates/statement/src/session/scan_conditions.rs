@@ -59,6 +59,13 @@ impl ScanCondition {
             compiled_predicate: OnceLock::new(),
         })
     }
+
+    /// Returns the condition that holds if `self` or `other` does, unless that is too large.
+    pub fn build_disjunction(self, other: Self) -> Option<Self> {
+        let byte_count = self.byte_count + other.byte_count;
+        let predicate = self.predicate.or(other.predicate);
+        (byte_count <= MAX_CONDITION_BYTE_COUNT).then_some(Self { predicate, byte_count, ..self })
+    }
 }
 
 impl RowCondition for ScanCondition {

@@ -13,7 +13,9 @@ use rumordb_query::find_table_schema;
 use rumordb_transaction::{Access, Exposure, ScannedKeys, SelectedValues};
 use rumordb_types::{TableId, TableSchema};
 
-use super::scan_columns::{ValuePath, find_source_column, list_result_sources};
+use super::scan_columns::{
+    ValuePath, find_source_column, list_result_sources, list_union_branches,
+};
 use super::scan_conditions::ScanCondition;
 use super::{BatchStream, Session};
 use crate::plan::PlanKind;
@@ -106,6 +108,15 @@ fn match_scanned_keys(
     if !has_rows && sources.is_empty() {
         return None;
     }
+    if scan_count > 1
+        && !sources.iter().any(|(_, path)| path.has_each_row)
+        && let Some((columns, condition)) = match_union(state, plan, schema)
+    {
+        let possible = sources.iter().map(|&(column, _)| (column, Exposure::Possible));
+        let certain = columns.into_iter().map(|column| (column, Exposure::Certain));
+        let values = SelectedValues::new(schema.clone(), Exposure::Row, possible.chain(certain));
+        return Some(ScannedKeys::new(values, Vec::new(), Some(Box::new(condition)), false));
+    }
     let find_column = |index| {
         let (table, column) = find_source_column(plan, index).filter(|_| scan_count == 1)?;
         (table == schema.id).then_some((column, index))
@@ -136,6 +147,35 @@ fn match_scanned_keys(
     let condition = (scan_count == 1).then(|| ScanCondition::match_plan(state, plan, schema.id));
     let condition = condition.flatten().map(|found| Box::new(found) as _);
     Some(ScannedKeys::new(values, columns, condition, may_omit_others))
+}
+
+/// Returns a condition, and the columns that `plan` returns of exactly the rows which satisfy it, if `plan` is a
+/// union whose inputs scan the table of `schema` at most once.
+fn match_union(
+    state: &Arc<SessionState>,
+    plan: &LogicalPlan,
+    schema: &TableSchema,
+) -> Option<(Vec<usize>, ScanCondition)> {
+    let (mut columns, mut condition) = (Vec::from_iter(0..schema.columns.len()), None);
+    let branches = list_union_branches(plan).into_iter();
+    let branches = branches.map(|branch| (branch, count_scans(branch, schema.id, |_| false)));
+    let branches = Vec::from_iter(branches.filter(|&(_, scan_count)| scan_count > 0));
+    // The scans of a subquery in a projection above the union belong to no input.
+    if branches.len() != count_scans(plan, schema.id, |_| false) {
+        return None;
+    }
+    for (branch, _) in branches {
+        let sources = list_result_sources(branch, schema, true);
+        columns.retain(|&column| {
+            sources.iter().any(|found| found.0 == column && found.1.has_each_row)
+        });
+        let next = ScanCondition::match_plan(state, branch, schema.id)?;
+        condition = Some(match condition {
+            Some(earlier) => next.build_disjunction(earlier)?,
+            None => next,
+        });
+    }
+    (!columns.is_empty()).then_some((columns, condition?))
 }
 
 fn may_omit_rows(plan: &LogicalPlan) -> bool {
