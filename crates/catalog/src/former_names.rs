@@ -65,14 +65,20 @@ pub(super) struct CommitStart {
 
 impl Catalog {
     /// Returns the table with the full name `name`, or else the one that the name stands for in a
-    /// publication which has listed the table with the privilege id `listed_id` under it.
+    /// publication which has listed the table with the privilege id `listed_id` under it. A table that has
+    /// lost the name to a concurrent one of another ordinary role stays published.
     pub fn follow_table_name(&self, name: &str, listed_id: TableId) -> Option<&Arc<CatalogTable>> {
         let last_holder_id = self.former_names.table_ids.get(name);
         let last_holder = last_holder_id.and_then(|&id| self.find_relation_by_privilege_id(id));
-        if let Some(table) = self.find_table(name).filter(|_| last_holder.is_none()) {
-            return Some(table);
-        }
-        self.list_name_heirs(name, listed_id).pop()
+        let heir = self.list_name_heirs(name, listed_id).pop();
+        let Some(table) = self.find_table(name).filter(|_| last_holder.is_none()) else {
+            return heir;
+        };
+        // No check of a privilege precedes the loss of a name to a concurrent statement.
+        let is_displaced = |heir: &&Arc<CatalogTable>| {
+            heir.get_claimed_name() == name && table.owner.is_some() && table.owner != heir.owner
+        };
+        heir.filter(is_displaced).or(Some(table))
     }
 
     /// Returns the existing tables that `name` can stand for in that publication while no table has it. Each

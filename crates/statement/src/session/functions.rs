@@ -91,6 +91,7 @@ impl Session {
         let entry_name =
             TableName { name: format!("{}{FUNCTION_NAME_SUFFIX}", name.name), ..name.clone() };
         let entry_name = self.resolve_new_name(&entry_name, Persistence::Permanent)?;
+        self.record_name_claim(&entry_name.to_string());
         let dependencies = self.bind_called_functions(&entry_name, called_names.into_values())?;
         let replaced = self.snapshot.catalog.find_relation_in(&entry_name.schema, &entry_name.name);
         let replaced = replaced.filter(|entry| entry.is_function()).cloned();

@@ -263,7 +263,11 @@ impl Session {
             rewrite_validity =
                 Box::pin(self.check_rewritten_tables(&copies.rewritten_tables)).await;
         }
-        let validity = (self.rebase_transaction_catalog())
+        let catalog_validity = match self.rebase_transaction_catalog() {
+            Ok(()) => self.check_name_claims().await,
+            error => error,
+        };
+        let validity = catalog_validity
             .and(cleanup_validity)
             .and(rewrite_validity)
             .and(self.transaction.validator.check_new_tables_are_unchanged())

@@ -4,14 +4,11 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::Expr;
 use itertools::Itertools;
-use rumordb_catalog::{
-    CatalogTable, DatabasePrivilege, Permission, RelationName, RoleId, SchemaPrivilege,
-    TEMPORARY_SCHEMA_PREFIX,
-};
+use rumordb_catalog::{CatalogTable, DatabasePrivilege, Permission, RoleId, SchemaPrivilege};
 use rumordb_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::filter::{FilterBinder, FilterBinding, join_conditions, remove_search_path};
-use super::publication::{Publication, PublicationEntry};
+use super::publication::PublicationEntry;
 use super::{ROLE_PREFIX, build_text_argument};
 use crate::parser::syntax::{self, quote_name, quote_relation_name};
 use crate::parser::{PublicationItem, StoreStatement};
@@ -91,7 +88,7 @@ impl Session {
             .with_hint("Drop the schema, or check its rows and make a superuser the owner."))
     }
 
-    fn has_store_tables(&self) -> bool {
+    pub(super) fn has_store_tables(&self) -> bool {
         self.get_transaction_catalog().find_schema(STORE_SCHEMA).is_some()
     }
 
@@ -120,71 +117,8 @@ impl Session {
         tables.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, message))
     }
 
-    /// Fails if the filter of a publication calls one of `functions`, which the statement would `verb`.
-    pub(in crate::session) async fn check_functions_are_unpublished(
-        &mut self,
-        functions: &[Arc<CatalogTable>],
-        verb: &str,
-    ) -> SqlResult<()> {
-        if functions.iter().all(|function| function.is_temporary()) {
-            return Ok(());
-        }
-        let catalog = self.snapshot.catalog.clone();
-        for (name, text) in self.list_publications_for_check().await? {
-            let publication = Publication::resolve(&self.node, catalog.clone(), text, None).await?;
-            let is_changed = |called: &&Arc<CatalogTable>| {
-                functions.iter().any(|entry| entry.name == called.name)
-            };
-            if let Some(function) = publication.list_functions().find(is_changed) {
-                let message = format!(
-                    "cannot {verb} function {} because publication \"{name}\" depends on it",
-                    function.name
-                );
-                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .with_hint(
-                        "A superuser must first change the filter with ALTER PUBLICATION.",
-                    ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if a publication lists `name`, and the session's role does not own the renamed or dropped table that
-    /// has had it. A table that takes `name` replaces that one at the stores.
-    pub(in crate::session) async fn check_published_name(
-        &mut self,
-        name: &RelationName,
-    ) -> SqlResult<()> {
-        let catalog = self.snapshot.catalog.clone();
-        if !self.has_store_tables()
-            || name.schema.starts_with(TEMPORARY_SCHEMA_PREFIX)
-            || self.require_superuser("").is_ok()
-        {
-            return Ok(());
-        }
-        for (publication, text) in self.list_publications_for_check().await? {
-            let entries = PublicationEntry::decode_list(&text)?;
-            let Some(entry) = entries.iter().find(|entry| entry.name == *name) else { continue };
-            let is_owned = |table: &CatalogTable| self.require_ownership(table).is_ok();
-            let table = match entry.find_source(&catalog) {
-                Some(table) if table.sql_name == *name || is_owned(table) => continue,
-                Some(table) => format!("table {}", table.name),
-                None => match catalog.find_last_name_holder(&name.to_string()) {
-                    Some(table) if is_owned(&table) => continue,
-                    _ => "the dropped table".to_owned(),
-                },
-            };
-            let message = format!(
-                "must be owner of {table} to replace it under the name {name} in publication \"{publication}\""
-            );
-            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                .with_hint("A superuser frees the name with an ALTER PUBLICATION that omits it."));
-        }
-        Ok(())
-    }
-
     /// Returns [`Self::list_publications`] for the check of a DDL statement of any role.
-    async fn list_publications_for_check(&mut self) -> SqlResult<Vec<(String, String)>> {
+    pub(super) async fn list_publications_for_check(&mut self) -> SqlResult<Vec<(String, String)>> {
         // Only a superuser can read the publications, or have changed one in the open transaction.
         if self.require_superuser("").is_ok() && self.has_written_publications() {
             let catalog = self.snapshot.catalog.clone();

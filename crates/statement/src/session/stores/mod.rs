@@ -16,6 +16,7 @@ mod feed_queries;
 mod filter;
 mod forwarding;
 mod publication;
+mod published_names;
 mod receipts;
 mod reload;
 mod till;
@@ -40,6 +41,7 @@ use rumordb_types::{
 pub use self::feed::FeedRounds;
 use self::forwarding::Forwarder;
 pub(super) use self::publication::decode_listings;
+use self::published_names::NameClaim;
 use self::reload::Reload;
 use super::changes::{decode_cut, parse_cut};
 use super::{Arguments, BatchStream, Outcome, RowSource, Rows, Session, describe_backup_call};
@@ -75,6 +77,8 @@ pub(super) struct StoreScope {
     pub forwarded_read_cut: Option<(ReadCut, ExclusiveTable)>,
     /// At a gateway: those of the tables that the store edits.
     owner_columns: OwnerColumns,
+    /// In the cluster: the names whose change could affect a publication.
+    name_claims: Vec<NameClaim>,
 }
 
 impl StoreScope {
