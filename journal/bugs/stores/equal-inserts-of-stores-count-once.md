@@ -13,4 +13,4 @@ So a batch starts a new commit where checked and unchecked inserts into a table 
 A table that the store can only insert into has no stamps, so the second copy of a checked insert, from a second gateway across a network partition, is a false `skipped_insert`.
 Stamps for those transactions were rejected: they enlarge a commit, so the gateway would refuse large transactions that it takes now.
 
-**Tests.** `stores/test_store_checked_inserts.py`.
+**Tests.** `stores/test_store_checked_inserts.py`. The false conflict is the expected failure `test_second_copy_of_an_insert_after_a_read_is_no_conflict`.

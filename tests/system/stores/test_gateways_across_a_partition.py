@@ -39,6 +39,19 @@ def test_second_copy_restores_no_deleted_sale(start_cluster, start_store):
     assert list_sale_ids(majority) == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a table with only inserts has no stamps"
+)
+def test_second_copy_of_an_insert_after_a_read_is_no_conflict(start_cluster, start_store):
+    cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
+    till.execute("INSERT INTO sales SELECT count(*), 17 FROM local.sales")
+    wait_for_rows(minority, "SELECT sale_id FROM sales", [(0,)])
+    store.set_links(1)
+    store.wait_until_forwarded()
+    heal_partition(cluster, minority, majority)
+    assert fetch_rows(majority, "SELECT kind FROM system.conflicts") == []
+
+
 @pytest.mark.parametrize("order", ["applied_first", "rejected_first", "restart"])
 def test_transaction_is_not_both_applied_and_rejected(start_cluster, start_store, order):
     cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)

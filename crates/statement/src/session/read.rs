@@ -69,7 +69,7 @@ impl Session {
                 rows.first(),
             );
             let access = Access::Lookup(hash_key(&key), values.into());
-            self.read_set.record_query(&mut self.transaction, table, access);
+            self.record_query(table, access);
             let (columns, source) = (projection.columns.clone(), RowSource::Batch(batch));
             self.last_usage = None;
             return Ok(Outcome::Rows(Rows { columns, source, command: "SELECT" }));
@@ -189,7 +189,7 @@ impl Session {
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices, output.completeness);
                 for (table, access) in bound.stored_tables.iter().zip(&accesses) {
-                    self.read_set.record_query(&mut self.transaction, table, access.clone());
+                    self.record_query(table, access.clone());
                     self.transaction.record_scan(table.schema.id);
                 }
                 self.activity.add_usage(output.usage.clone());

@@ -1,11 +1,13 @@
-//! Reports the statements of a session to its [`ReadSet`](rumordb_transaction::ReadSet).
+//! Reports the statements of a session to its [`ReadSet`].
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rumordb_catalog::CATALOG_TABLE_ID;
 use rumordb_replication::{ReadDeadline, ReadPlan};
-use rumordb_transaction::{MonotonicClock, RowReader, RowReservation, StatementWrite, WriteTarget};
+use rumordb_transaction::{
+    MonotonicClock, ReadSet, RowReader, RowReservation, StatementWrite, WriteTarget,
+};
 use rumordb_types::{Cut, NodeId, Operation, SqlResult, TableId, TableSchema, VersionVector};
 
 use super::Session;
@@ -36,7 +38,8 @@ impl RowReader for ReplicaReader<'_> {
         keys: &[Row],
         cut: &VersionVector,
     ) -> SqlResult<(Vec<Option<Row>>, RowReservation)> {
-        let cut = Cut { vector: cut.clone(), ..Cut::default() };
+        let mut cut = Cut { vector: cut.clone(), ..Cut::default() };
+        cut.vector.remove_origin(ReadSet::OUTBOX_ORIGIN);
         let plan = self.node.replication.choose_lookup_cut(&cut);
         let plan = ReadPlan { cut, deadline: self.deadline, ..plan };
         let (executor, reservation) = (self.node.engine.get_executor(), RowReservation::default());

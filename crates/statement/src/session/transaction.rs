@@ -320,7 +320,7 @@ impl Session {
             ddl = Some(Vec::from_iter(entries.cloned())).filter(|entries| !entries.is_empty());
         }
         if let Some(store) = self.node.store.clone().filter(|_| !mutations.is_empty()) {
-            Box::pin(self.commit_at_store(store, &mut commit, store_scope)).await?;
+            Box::pin(self.commit_at_store(store, commit, store_scope)).await?;
         } else if !mutations.is_empty() {
             let has_client_writes = has_joined_client_writes && block == BlockState::Implicit;
             let is_audited = !audit_records.is_empty();

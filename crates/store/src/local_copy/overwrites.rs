@@ -23,13 +23,20 @@ impl PendingOverwrites {
         let (operation, (sequence, _)) = (&pending.operation, pending.position);
         match operation {
             Operation::Delete { .. } => self.add_deletion(schema, operation, sequence),
-            Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
-                for assignment in assignments.iter().filter(|found| !found.action.is_increment()) {
-                    self.0.insert(hash_cell(schema, operation, Some(assignment.column)), sequence);
-                }
-            }
-            _ => {}
+            _ => (list_overwritten_columns(schema, operation).into_iter())
+                .for_each(|column| self.add_overwrite(schema, operation, column, sequence)),
         }
+    }
+
+    /// Records that the entry with `sequence` has hidden `column` of the row of `operation`.
+    pub(super) fn add_overwrite(
+        &mut self,
+        schema: &TableSchema,
+        operation: &Operation,
+        column: ColumnId,
+        sequence: u64,
+    ) {
+        self.0.insert(hash_cell(schema, operation, Some(column)), sequence);
     }
 
     /// Records that the entry with `sequence` has hidden all columns of the row of `operation`.
@@ -65,6 +72,21 @@ impl PendingOverwrites {
             Some((index, find_sequence(Some(column.id)).max(deletion)?))
         });
         columns.collect()
+    }
+}
+
+/// Returns the columns whose values `operation` discards.
+pub(super) fn list_overwritten_columns(
+    schema: &TableSchema,
+    operation: &Operation,
+) -> Vec<ColumnId> {
+    match operation {
+        Operation::Delete { .. } => schema.columns.iter().map(|column| column.id).collect(),
+        Operation::Update { assignments, .. } | Operation::Upsert { assignments, .. } => {
+            let overwrites = assignments.iter().filter(|found| !found.action.is_increment());
+            overwrites.map(|assignment| assignment.column).collect()
+        }
+        _ => Vec::new(),
     }
 }
 

@@ -6,9 +6,13 @@ use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable};
 use rumordb_replication::Replication;
 use rumordb_transaction::{build_replacement_error, measure_operations};
-use rumordb_types::{Cut, Mutation, MutationBody, Operation, SqlResult, TableSchema};
+use rumordb_types::hash::hash_key;
+use rumordb_types::{
+    ColumnId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, TableSchema,
+};
 
 use super::keys::{KeyChunker, Row, read_key_states};
+use super::overwrites::list_overwritten_columns;
 use crate::run_blocking;
 use crate::transaction::ReadPosition;
 
@@ -25,6 +29,26 @@ impl CopySnapshot {
     /// Returns whether `table` exists at the cut. A reload replaces all local tables.
     pub fn has_table(&self, table: &CatalogTable) -> bool {
         self.catalog.find_relation_by_privilege_id(table.privilege_id).is_some()
+    }
+
+    /// Records that the transaction has not read the overwritten values of `mutations` that `is_unread` selects
+    /// by their table, key hash and column. Their writers then count as hidden by an entry that it has not seen.
+    pub fn add_unread_values(
+        &mut self,
+        mutations: &[Mutation],
+        is_unread: impl Fn((TableId, u64), ColumnId) -> bool,
+    ) {
+        let ReadPosition { overwrites, sequence, .. } = &mut self.position;
+        for Mutation { schema, body } in mutations {
+            let MutationBody::Operations(operations) = body else { continue };
+            for operation in operations {
+                let row = (schema.id, hash_key(operation.iter_key(schema)));
+                let columns = list_overwritten_columns(schema, operation);
+                for column in columns.into_iter().filter(|&column| is_unread(row, column)) {
+                    overwrites.add_overwrite(schema, operation, column, *sequence + 1);
+                }
+            }
+        }
     }
 
     /// Returns what the edits among `mutations` have read, and `mutations`. Fails with SQLSTATE 54000 if the

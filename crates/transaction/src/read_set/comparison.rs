@@ -14,6 +14,7 @@ use rumordb_types::{
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
 use super::operations::{RowId, list_operations};
+use super::outbox_commits::is_till_cut;
 use super::own_writes::{MAX_WRITTEN_KEY_COUNT, Step, ValueSources};
 use super::selected_tables::CopySource;
 use super::selections::{Selection, Selections};
@@ -81,6 +82,7 @@ impl Selections {
     ) -> Option<VersionVector> {
         let selections = self.list_selections(mutations);
         if let [selection] = &selections[..]
+            && !is_till_cut(current_cut)
             && self.is_recent(selection)
             && !self.precedes_copy(&selection.cut, mutations)
             && !self.has_seen_later_writes(mutations)
@@ -88,7 +90,7 @@ impl Selections {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
         }
         let (mut is_readable, max_count) = (true, MAX_ENTRY_COUNT + 1);
-        let can_exempt_inserts = reader.is_version_common(9);
+        let can_exempt_inserts = reader.is_version_common(9) && !is_till_cut(current_cut);
         let mut named_cuts = HashMap::<_, &VersionVector>::new();
         let batch_size = (KEYS_PER_READ / list_operations(mutations).count().max(1)).max(1);
         for batch in selections.chunks(batch_size) {

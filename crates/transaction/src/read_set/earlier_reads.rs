@@ -8,6 +8,7 @@ use rumordb_types::conflict_rule::{EarlierRead, ReadValue};
 use rumordb_types::{Mutation, VersionVector};
 
 use super::operations::list_operations;
+use super::outbox_commits::is_till_cut;
 
 /// The number of values and of entries of their cuts. Each partition of the commit stores all of them.
 pub(super) const MAX_ENTRY_COUNT: usize = 4096;
@@ -95,7 +96,9 @@ impl EarlierReads {
         }
         let mut vector = read_cut.unwrap_or_else(|| token.clone());
         if let Some(fallback_cut) = &self.fallback_cut
-            && (self.is_full() || self.entry_count * operation_count() > MAX_DIGESTED_ENTRY_COUNT)
+            && (self.is_full()
+                || !is_till_cut(token)
+                    && self.entry_count * operation_count() > MAX_DIGESTED_ENTRY_COUNT)
         {
             vector.meet(fallback_cut);
             self.reads.clear();

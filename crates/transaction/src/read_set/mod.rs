@@ -3,7 +3,7 @@
 //! `selections` remembers queries, with the keys (`scanned_keys`, `omitted_rows`) and columns (`selected_values`) in
 //! their results, and the session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`, `compaction`).
 //! They can follow a write of their transaction (`trailing_queries`), or precede a copy (`selected_tables`).
-//! `returned_rows` remembers the values of `RETURNING` clauses.
+//! A till's commits have ids of their own (`outbox_commits`). `returned_rows` remembers the values of `RETURNING` clauses.
 //! A commit compares what it overwrites with those that may have shown it (`sources`, `comparison`), and names each value that another
 //! session has changed in between (`earlier_reads`).
 
@@ -13,6 +13,7 @@ mod earlier_reads;
 mod evicted_reads;
 mod omitted_rows;
 mod operations;
+mod outbox_commits;
 mod own_writes;
 mod returned_rows;
 mod scanned_keys;

@@ -143,6 +143,28 @@ impl Selections {
         self.replaced_tables.insert(id, predecessors);
     }
 
+    /// Does the same at a store, where `commit` stands for the reload. Returns whether `table` has a predecessor.
+    pub fn follow_reload(
+        &mut self,
+        table: &CatalogTable,
+        commit: CommitId,
+        returned_rows: &mut ReturnedRows,
+    ) -> bool {
+        let is_predecessor =
+            |found: &&SelectedTable| found.schema.id != table.schema.id && found.name == table.name;
+        let Some(predecessor) = self.selected_tables.iter().find(is_predecessor) else {
+            return false;
+        };
+        let schema = predecessor.schema.clone();
+        if has_equal_keys(&schema, table) {
+            self.move_to_copy((schema, commit), table, returned_rows);
+        } else {
+            self.remove_queries(schema.id, |_| true);
+            self.selected_tables.retain(|found| found.schema.id != schema.id);
+        }
+        true
+    }
+
     /// Records that the session's DDL turns the `committed` catalog into `catalog`.
     pub fn record_own_ddl(&mut self, committed: &Catalog, catalog: &Catalog) {
         for table in &mut self.selected_tables {

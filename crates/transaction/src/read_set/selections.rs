@@ -384,7 +384,7 @@ impl Selections {
     }
 
     /// Starts a new run of queries. The earlier ones remain the sources of the rows that they may have returned.
-    fn end_run(&mut self) {
+    pub fn end_run(&mut self) {
         self.run_start_time = self.now;
         self.latest_scans.clear();
         // Without its own writes, each write of a scanned row would conflict with the session's previous one.
@@ -421,7 +421,7 @@ impl Selections {
     }
 
     /// Forgets the queries of `table` that satisfy `predicate`.
-    fn remove_queries(&mut self, table: TableId, predicate: impl Fn(&Selection) -> bool) {
+    pub fn remove_queries(&mut self, table: TableId, predicate: impl Fn(&Selection) -> bool) {
         let is_removed = |selection: &Selection| selection.table == table && predicate(selection);
         self.remove_lookups(|_, selection| is_removed(selection));
         self.keyed_scans.retain(|scan| !is_removed(&scan.selection));

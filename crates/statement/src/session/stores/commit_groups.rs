@@ -134,7 +134,7 @@ impl WrittenKeys<'_> {
 
     /// Returns whether an edit of `transaction` can discard a value because of a write that it has not read.
     fn has_unseen_overwrite(&self, transaction: &Transaction) -> bool {
-        let is_unseen = |key| self.sequences.get(&key) > Some(&transaction.read_position.sequence);
+        let read_sequence = transaction.read_position.sequence;
         let mut edits = transaction.writes.iter().filter(|write| write.kind != WriteKind::Insert);
         edits.any(|write| {
             let mut overwrites = write.iter_rows().filter(|row| {
@@ -142,9 +142,18 @@ impl WrittenKeys<'_> {
                     || write.kind == WriteKind::Upsert && row.branch != UpsertBranch::Update
                     || row.iter_actions().any(|(_, action)| !action.is_increment())
             });
-            is_unseen(hash_key(&write.target, &[], &[]))
-                || overwrites
-                    .any(|row| is_unseen(hash_key(&write.target, &write.key_columns, &row.values)))
+            let find_write = |key| self.sequences.get(&key).copied();
+            let table_write = find_write(hash_key(&write.target, &[], &[]));
+            table_write > Some(read_sequence)
+                || overwrites.any(|row| {
+                    let key = hash_key(&write.target, &write.key_columns, &row.values);
+                    // The till has chosen such a value after an earlier read.
+                    let is_unread =
+                        row.pending_overwrites.iter().any(|&(_, last)| last > read_sequence);
+                    find_write(key)
+                        .max(table_write)
+                        .is_some_and(|last| is_unread || last > read_sequence)
+                })
         })
     }
 }

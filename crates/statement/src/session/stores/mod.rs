@@ -20,6 +20,7 @@ mod published_names;
 mod receipts;
 mod reload;
 mod till;
+mod till_reads;
 mod validation;
 mod withdrawal;
 

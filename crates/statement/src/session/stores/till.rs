@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rumordb_catalog::CatalogTable;
 use rumordb_store::message::PublishedTable;
 use rumordb_store::transaction::{MAX_TRANSACTION_BYTES, Transaction};
-use rumordb_store::{LOCAL_SCHEMA, Store};
+use rumordb_store::{CopySnapshot, LOCAL_SCHEMA, Store};
 use rumordb_transaction::{PendingCommit, measure_operations, visit_block};
 use rumordb_types::provenance::Action;
 use rumordb_types::{
@@ -16,9 +16,9 @@ use super::StoreScope;
 use crate::parser::ControlStatement;
 use crate::plan::query::BoundQuery;
 use crate::plan::{ConflictAction, PlanKind};
-use crate::session::Session;
 use crate::session::cut::ReadKind;
 use crate::session::snapshot::build_outdated_plan_error;
+use crate::session::{Session, find_write_target};
 use crate::system::SystemTable;
 use crate::values::Row;
 
@@ -123,6 +123,7 @@ impl Session {
         &mut self,
         plan: &PlanKind,
     ) -> SqlResult<()> {
+        find_write_target(plan).inspect(|(table, _)| self.read_set.follow_reload(table));
         let table = match plan {
             PlanKind::Insert(insert)
                 if matches!(insert.on_conflict, Some(ConflictAction::DoUpdate(_))) =>
@@ -173,10 +174,30 @@ impl Session {
     pub(in crate::session) async fn commit_at_store(
         &mut self,
         store: Arc<Store>,
-        commit: &mut PendingCommit,
-        StoreScope { snapshot, time_zone, .. }: StoreScope,
+        mut commit: PendingCommit,
+        StoreScope { mut snapshot, time_zone, .. }: StoreScope,
     ) -> SqlResult<()> {
-        let mutations = std::mem::take(&mut commit.mutations);
+        let mutations = self.take_till_mutations(&mut commit, snapshot.as_mut()).await;
+        let result = self.append_mutations(&store, (mutations, &commit), snapshot, time_zone).await;
+        if result.is_err() {
+            commit.record_result(&mut self.read_set, None);
+            return result;
+        }
+        let applied_cut = match self.read_set.has_reselected_values() {
+            true => store.choose_read_cut().await.ok().map(|snapshot| snapshot.cut.vector),
+            false => None,
+        };
+        self.read_set.record_outbox_commit(commit, applied_cut);
+        Ok(())
+    }
+
+    async fn append_mutations(
+        &mut self,
+        store: &Arc<Store>,
+        (mutations, commit): (Vec<Mutation>, &PendingCommit),
+        snapshot: Option<CopySnapshot>,
+        time_zone: Option<String>,
+    ) -> SqlResult<()> {
         let (read_position, mutations) = match snapshot {
             Some(snapshot) => snapshot.resolve_read_position(mutations).await?,
             None => (Default::default(), mutations),
