@@ -54,4 +54,5 @@ The rounds of deferred commits take turns in asking all nodes, because each repl
   With 45, the lag of the fixed build fell from 54 to 24 s in the last sample.
 - Timeouts that follow the measured round trip would also avoid the deferrals. I did not build them, because a client of a node behind a slow link would then wait for that link in each commit.
 
-With 48 simulated nodes and a delay of 1 s, a node still sends four to five times its usual messages. A deferred client also still takes an origin of its own, which lengthens the frontier.
+With a delay of 500 ms and one session on each node, 300 simulated nodes sent 460 to 1,520 messages and up to 1.5 MB a second each, against 150 and 0.17 MB without it. Most of those bytes are frontiers.
+With 120 nodes, the messages were back near their usual rate 6 s after the delay had ended. The simulator has no limit on CPU time. A deferred client also still takes an origin of its own, which lengthens the frontier.
