@@ -15,7 +15,7 @@ A new outbox starts at sequence 1, and the gateway compares with the largest seq
 ## Fix
 
 The store keeps the boot of its last removed entry in `outbox/released_entry`, and sends it in an optional last field of its first batch. The gateway compares only with the receipts of that boot.
-If it has none, the rejection names no first sequence. The newest boot cannot stand for the outbox, because a boot without sales has the sequence 0 and would report a false gap.
+If it has none, the gap starts after the highest earlier receipt, and the rejection says that a replaced disk can make it longer. The first version named no start then, so any restart since the backup reported all sales as missing (`stores/test_gap_after_store_restart.py`). The newest boot cannot stand for the outbox, because a boot without sales has the sequence 0 and would report a false gap.
 
 It costs one fsync for each removal of files. A store or a gateway of 465115b8 compares with all receipts.
 

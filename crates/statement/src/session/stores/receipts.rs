@@ -95,15 +95,20 @@ impl Session {
         boot_id: Option<BootId>,
         released_sequence: u64,
     ) -> SqlResult<()> {
-        let condition = boot_id.map(|id| format!("AND boot_id = '{id}'")).unwrap_or_default();
+        let condition = boot_id.map_or("true".into(), |id| format!("boot_id = '{id}'"));
+        // Without a receipt of that boot, the gap starts after an earlier boot, which can be of a former disk.
         let sql = format!(
             "INSERT INTO rumordb_stores.store_rejections \
              SELECT {store_id}, 0, {released_sequence}, now(), '{}', \
-                 'transactions ' || coalesce((nullif(last_sequence, 0) + 1)::text, 'up') \
-                 || ' to {released_sequence} of the store were forwarded to a former cluster, and this one lacks them', false, '-- not stored' \
-             FROM (SELECT coalesce(max(applied_sequence), 0) FROM rumordb_stores.receipts \
-                 WHERE store_id = {store_id} {condition}) AS progress (last_sequence) \
-             WHERE last_sequence < {released_sequence} ON CONFLICT DO NOTHING",
+                 'transactions ' || (coalesce(nullif(boot_end, 0), earlier_end) + 1) \
+                 || ' to {released_sequence} of the store were forwarded to a former cluster, and this one lacks them' \
+                 || CASE WHEN boot_end = 0 AND earlier_end > 0 \
+                     THEN '. It can also lack earlier ones if the disk of the store has been replaced' ELSE '' END, \
+                 false, '-- not stored' \
+             FROM (SELECT coalesce(max(applied_sequence) FILTER (WHERE {condition}), 0), \
+                     coalesce(max(applied_sequence) FILTER (WHERE applied_sequence < {released_sequence}), 0) \
+                 FROM rumordb_stores.receipts WHERE store_id = {store_id}) AS progress (boot_end, earlier_end) \
+             WHERE boot_end < {released_sequence} ON CONFLICT DO NOTHING",
             SqlState::DATA_UNAVAILABLE
         );
         self.run_sql(&sql, &[]).await?;
