@@ -33,11 +33,13 @@ const DAMAGED_DIRECTORY: &str = "damaged";
 /// waits behind the writes that the device has queued.
 const SYNC_BYTE_COUNT: u64 = 4 << 20;
 
-/// A file. Numbers increase with the time of creation, across both kinds.
+/// A file. Numbers increase with the time of creation, across logs and segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum FileId {
     Log(u64),
     Segment(u64),
+    /// The second copy of the log with that number (`log::copy`).
+    LogCopy(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,12 +72,16 @@ pub(crate) struct FileStore {
 
 impl FileId {
     pub fn get_number(self) -> u64 {
-        let (Self::Log(number) | Self::Segment(number)) = self;
+        let (Self::Log(number) | Self::Segment(number) | Self::LogCopy(number)) = self;
         number
     }
 
     pub fn build_path(self) -> PathBuf {
-        let extension = if matches!(self, Self::Log(_)) { "log" } else { "segment" };
+        let extension = match self {
+            Self::Log(_) => "log",
+            Self::Segment(_) => "segment",
+            Self::LogCopy(_) => "copy",
+        };
         Path::new(DIRECTORY).join(format!("{:012}.{extension}", self.get_number()))
     }
 
@@ -83,6 +89,7 @@ impl FileId {
         match name.split_once('.')? {
             (number, "log") => number.parse().ok().map(Self::Log),
             (number, "segment") => number.parse().ok().map(Self::Segment),
+            (number, "copy") => number.parse().ok().map(Self::LogCopy),
             _ => None,
         }
     }
@@ -141,7 +148,7 @@ impl FileStore {
         Ok(self.file_system.sync_directory(Path::new(DIRECTORY))?)
     }
 
-    /// Returns the logs in order of creation, followed by the segment files.
+    /// Returns the logs in order of creation, followed by the segment files and the copies of logs.
     pub fn list_files(&self) -> SqlResult<Vec<FileId>> {
         let names = self.file_system.list_directory(&self.root.join(DIRECTORY))?;
         let mut files: Vec<_> = names.iter().filter_map(|name| FileId::parse_name(name)).collect();
@@ -167,7 +174,7 @@ impl FileStore {
     pub fn create_file(&self, id: FileId) -> SqlResult<Arc<dyn File>> {
         let file = self.file_system.create_file(&id.build_path())?;
         Ok(match id {
-            FileId::Log(_) => file,
+            FileId::Log(_) | FileId::LogCopy(_) => file,
             FileId::Segment(_) => IncrementallySyncedFile::wrap_file(file),
         })
     }
@@ -274,7 +281,7 @@ impl FileStore {
         for file in files {
             let path = file.build_path();
             let result = match file {
-                FileId::Log(_) => (file_system.read_file(&path))
+                FileId::Log(_) | FileId::LogCopy(_) => (file_system.read_file(&path))
                     .and_then(|contents| file_system.replace_file(&root.join(&path), &contents)),
                 FileId::Segment(_) => file_system.rename_file(&path, &root.join(&path)),
             };

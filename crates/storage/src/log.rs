@@ -5,6 +5,8 @@
 //! failure or a restart, which confines a torn record to the end of its file. Any other invalid record is
 //! damaged, and the replay continues after it.
 
+mod copy;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,6 +15,8 @@ use rumordb_filesystem::File;
 use rumordb_types::SqlResult;
 use rumordb_types::error::build_corruption_error;
 
+use self::copy::LogCopy;
+pub(crate) use self::copy::repair_logs;
 use crate::encoding::{decode_value, encode_value};
 use crate::files::{FileId, FileRange, FileStore};
 use crate::segment_delta::SegmentDelta;
@@ -30,6 +34,8 @@ const MAX_COPIED_LENGTH: u64 = 256 << 10;
 #[derive(Debug, Default)]
 pub(crate) struct LogWriter {
     open_file: Option<OpenLog>,
+    /// Whether each new file gets a copy, because no other node can supply a damaged record.
+    pub writes_copies: bool,
 }
 
 #[derive(Debug)]
@@ -37,6 +43,7 @@ struct OpenLog {
     id: FileId,
     file: Arc<dyn File>,
     length: u64,
+    copy: Option<LogCopy>,
 }
 
 /// An encoded record, for the end of the current file.
@@ -59,7 +66,8 @@ impl LogWriter {
                 let id = FileId::Log(files.allocate_number());
                 let file = files.create_file(id)?;
                 files.sync_directory()?;
-                self.open_file.insert(OpenLog { id, file, length: 0 })
+                let copy = self.writes_copies.then(|| LogCopy::new(id));
+                self.open_file.insert(OpenLog { id, file, length: 0, copy })
             }
         };
         let segments: Vec<_> = iter_segment_bytes(deltas).map(std::mem::take).collect();
@@ -102,6 +110,7 @@ impl LogWriter {
             }
             return Err(error.into());
         }
+        log.copy.take_if(|copy| !copy.append_record(record, start..log.length, files));
         Ok(self.open_file.insert(log).length - start)
     }
 

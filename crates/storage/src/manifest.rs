@@ -169,7 +169,7 @@ impl Manifest {
         let referenced = self.list_referenced_files();
         for file in files.list_files()? {
             let is_old = match file {
-                FileId::Log(number) => number < self.file_number,
+                FileId::Log(number) | FileId::LogCopy(number) => number < self.file_number,
                 FileId::Segment(number) => number < first_retained_number,
             };
             if is_old && !referenced.contains(&file) {

@@ -15,7 +15,7 @@ use rumordb_types::{Clock, Partition, PartitionId, SqlError, SqlResult, SqlState
 pub(crate) use self::salvage::SalvagedReplica;
 use crate::damage::Verification;
 use crate::files::{FileId, FileStore};
-use crate::log::{replay_log, verify_log};
+use crate::log::{repair_logs, replay_log, verify_log};
 use crate::manifest::Manifest;
 use crate::segment_delta::SegmentDelta;
 use crate::state::State;
@@ -26,7 +26,8 @@ impl Storage {
     /// `partitions` that it lacks.
     ///
     /// If that directory is damaged and other nodes store the same partitions, its files move to
-    /// the directory `damaged`, and the replicas start empty. Without such nodes, only a manifest is repaired.
+    /// the directory `damaged`, and the replicas start empty. Without such nodes, a manifest is
+    /// repaired from its parity, and a log from its copy.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         clock: Arc<dyn Clock>,
@@ -36,9 +37,8 @@ impl Storage {
         let open = || {
             Self::open_directory(file_system.clone(), clock.clone(), partitions, options.clone())
         };
-        let has_peers = partitions.iter().all(|partition| partition.replicas.len() > 1);
         match open() {
-            Err(error) if error.state == SqlState::DATA_CORRUPTED && has_peers => {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED && has_peers(partitions) => {
                 let directory =
                     FileStore::new(file_system.clone(), &options).quarantine_directory()?;
                 tracing::error!(%error, ?directory, "set aside the damaged replicas of this node");
@@ -73,7 +73,9 @@ impl Storage {
         }
         files.derived_files.load_directory();
         files.remove_orphaned_indexes();
+        repair_logs(&files.list_files()?, &files);
         let (storage, damaged_logs) = Self::recover_state(files, manifest, clock, options)?;
+        storage.writer.lock().log.writes_copies = !has_peers(partitions);
         let is_copied = !damaged_logs.is_empty()
             && (storage.files.quarantine_files(None, &damaged_logs))
                 .inspect(|directory| tracing::error!(?directory, "copied the damaged logs"))
@@ -146,6 +148,11 @@ impl Storage {
         *storage.verification.lock() = Verification::new(&storage.state.load());
         Ok((storage, damaged_logs))
     }
+}
+
+/// Returns whether other nodes store each of `partitions` too.
+fn has_peers(partitions: &[Partition]) -> bool {
+    partitions.iter().all(|partition| partition.replicas.len() > 1)
 }
 
 /// Returns whether `state` has the replica of `delta`, and that lacks some of its commits.

@@ -212,7 +212,7 @@ impl StoredSegment {
     pub fn find_log_number(&self) -> Option<u64> {
         match self.log_copy.as_ref().map(|copy| copy.file).or(self.location.get_file())? {
             FileId::Log(number) => Some(number),
-            FileId::Segment(_) => None,
+            FileId::Segment(_) | FileId::LogCopy(_) => None,
         }
     }
 

@@ -6,4 +6,6 @@
 
 **Cause.** Unknown. The query may have failed, or moved a task to another replica, because the test does not read its result. It did not repeat in 18 runs, 12 of them at once on two cores.
 
+It also did not repeat in 16 runs whose process was paused for up to 450 ms at random times. By reading, the scheduler gives no task to a node that it suspects or has found slow, so that node's gate would see no arrival.
+
 **Fix.** None. The test is unchanged.

@@ -11,6 +11,6 @@ All directories in `damaged` now supply pulls, and not only the last. A stored v
 
 **Rejected.** Setting all replicas of the node aside needs no new code, but would copy terabytes for one bit.
 
-**What remains.** A record that is damaged on all replicas, as in a cluster of one node, is lost. The node stays `recovering`, and the later records stay in `damaged`.
+**What remains.** A record that is damaged on all replicas, or in [both copies of a single node](single-node-with-a-flipped-bit.md), is lost. The node stays `recovering`, and the later records stay in `damaged`.
 
 **Test.** `test_replicas_with_damage_in_different_log_records_repair_each_other`, and the simulator's `replicas_combine_the_intact_records_of_their_damaged_logs`.

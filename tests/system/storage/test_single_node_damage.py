@@ -1,5 +1,6 @@
-"""One flipped bit in a cluster of one node, which no peer can refill."""
+"""Damage in a cluster of one node, which no peer can refill."""
 
+import os
 import time
 from pathlib import Path
 
@@ -37,8 +38,26 @@ def test_single_node_repairs_its_manifest(start_cluster, spawn_node, pattern):
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 20) == [(100,)]
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_single_node_answers_queries_after_damage_in_a_storage_log(start_cluster, spawn_node):
+def zero_last_block(path):
+    path.write_bytes(path.read_bytes()[:-4096] + bytes(4096))
+
+
+def remove_second_half(path):
+    os.truncate(path, path.stat().st_size // 2)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "damage_file"),
+    [
+        ("*.log", flip_middle_bit),
+        ("*.log", zero_last_block),
+        ("*.log", remove_second_half),
+        ("*.log", Path.unlink),
+        ("*.copy", flip_middle_bit),
+    ],
+    ids=["bit", "last_block", "truncation", "removal", "copy"],
+)
+def test_single_node_answers_queries_after_damage_in_a_storage_log(start_cluster, spawn_node, pattern, damage_file):
     cluster = start_cluster(node_count=1, memory_mib=256)
     cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
     writer = connect_with_token(cluster, 0)
@@ -48,8 +67,8 @@ def test_single_node_answers_queries_after_damage_in_a_storage_log(start_cluster
     writer.execute("CALL rumordb.wait_until_visible()")
     time.sleep(3)  # The commit log releases the commits.
     cluster.kill_nodes()
-    paths = Path(cluster.nodes[0]["data_directory"], "storage").glob("*.log")
-    flip_middle_bit(max(paths, key=lambda path: path.stat().st_size))
+    paths = Path(cluster.nodes[0]["data_directory"], "storage").glob(pattern)
+    damage_file(max(paths, key=lambda path: path.stat().st_size))
     spawn_node(*get_node_paths(cluster, 0))
     wait_until(lambda: try_connect(cluster, 0))
     reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"

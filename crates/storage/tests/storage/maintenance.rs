@@ -27,7 +27,10 @@ fn start_bulk_node() -> Node {
         embedded_byte_count: 1000,
         ..StorageOptions::default()
     };
-    Node::start(1, options)
+    // Without a peer, the node would also copy its logs.
+    let mut layout = Layout::build_uniform(1, 1);
+    layout.partitions[0].replicas.push(NodeId(1));
+    Node::start_with_layout(layout, options)
 }
 
 fn load_rows(node: &Node, schema: &Arc<TableSchema>, timestamp: u64) {
@@ -160,4 +163,16 @@ fn deleted_rows_leave_the_segments_that_scans_read() {
     assert_eq!(list_part_sizes(&node, &schema), [5000, 10_000, 10_000]);
     let earlier = node.storage.read_snapshot(PARTITION, &schema, &cut_before_deletion).unwrap();
     assert_eq!(list_rows(&earlier, &schema), build_rows(0..30_000));
+}
+
+#[test]
+fn node_without_peers_copies_its_log_until_the_checkpoint() {
+    let node = Node::start(1, StorageOptions::default());
+    let schema = build_schema(build_definition("t"));
+    commit_at(&node, 1, 1, vec![build_bulk_mutation(&schema, &build_rows(0..100), &node.layout)]);
+    let list_sizes =
+        |suffix| node.list_files(suffix).into_iter().map(|(_, size)| size).collect_vec();
+    assert!(list_sizes(".copy").len() == 1 && list_sizes(".copy") == list_sizes(".log"));
+    node.finish_maintenance();
+    assert_eq!(node.list_files(".copy"), []);
 }

@@ -40,7 +40,10 @@ pub struct Node {
 
 impl Node {
     pub fn start(partition_count: u16, options: StorageOptions) -> Self {
-        let layout = Layout::build_uniform(partition_count, 1);
+        Self::start_with_layout(Layout::build_uniform(partition_count, 1), options)
+    }
+
+    pub fn start_with_layout(layout: Layout, options: StorageOptions) -> Self {
         let (file_system, clock) =
             (Arc::<FaultyFileSystem>::default(), Arc::<ManualClock>::default());
         let storage =
