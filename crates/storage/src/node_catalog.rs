@@ -104,19 +104,9 @@ impl Storage {
         self.merge_catalog_records(CatalogRecord::list_provisional(id, token, mutations)?)
     }
 
-    fn merge_catalog_records(&self, mut records: Vec<CatalogRecord>) -> SqlResult<()> {
-        if records.is_empty() {
-            return Ok(());
-        }
-        let _writer = self.writer.lock();
-        let mut state = State::clone(&self.state.load());
-        let version = state.catalog.get_version();
-        records.retain(|record| !version.contains_commit(record.provenance.commit.id));
-        records.retain(|record| !record.is_provisional || !state.catalog.contains_record(record));
+    fn merge_catalog_records(&self, records: Vec<CatalogRecord>) -> SqlResult<()> {
         if !records.is_empty() {
-            Arc::make_mut(&mut state.fetched_records).extend_from_slice(&records);
-            state.extend_catalog(records.iter());
-            self.state.store(Arc::new(state));
+            self.state.add_fetched_records(records);
         }
         Ok(())
     }

@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rumordb_filesystem::FileSystem;
 use rumordb_types::error::build_corruption_error;
@@ -18,7 +17,7 @@ use crate::files::{FileId, FileStore};
 use crate::log::{repair_logs, replay_log, verify_log};
 use crate::manifest::Manifest;
 use crate::segment_delta::SegmentDelta;
-use crate::state::State;
+use crate::state::{PublishedState, State};
 use crate::storage::{Storage, StorageOptions, Writer};
 
 impl Storage {
@@ -113,7 +112,7 @@ impl Storage {
         let mut writer =
             Writer { checkpoint_time: clock.get_unix_microseconds(), ..Writer::default() };
         let storage = Self {
-            state: ArcSwap::from_pointee(state),
+            state: PublishedState::new(state),
             files,
             clock,
             options,

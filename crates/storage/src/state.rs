@@ -3,11 +3,59 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arc_swap::{ArcSwap, Guard};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rumordb_catalog::{Catalog, CatalogRecord};
 use rumordb_types::{Partition, PartitionId, Seals, SqlError, SqlResult, SqlState, VersionVector};
 
 use crate::replica::{Replica, Table};
+
+/// The current [`State`]. Only the holder of the writer's lock replaces it, except to add fetched catalog
+/// entries. Those need no disk, so they must not wait for a write that hangs.
+#[derive(Debug)]
+pub(crate) struct PublishedState {
+    current: ArcSwap<State>,
+    /// Is held for each replacement, and never across I/O.
+    replacement_lock: Mutex<()>,
+}
+
+impl PublishedState {
+    pub fn new(state: State) -> Self {
+        Self { current: ArcSwap::from_pointee(state), replacement_lock: Mutex::default() }
+    }
+
+    pub fn load(&self) -> Guard<Arc<State>> {
+        self.current.load()
+    }
+
+    pub fn load_full(&self) -> Arc<State> {
+        self.current.load_full()
+    }
+
+    /// Publishes `state`, with the entries that were fetched since the state from which it was derived.
+    pub fn store(&self, mut state: Arc<State>) {
+        let lock = self.replacement_lock.lock();
+        let previous = self.current.load_full();
+        if state.fetch_count != previous.fetch_count {
+            let state = Arc::make_mut(&mut state);
+            state.add_fetched_records(previous.fetched_records.to_vec());
+            state.fetch_count = previous.fetch_count;
+        }
+        self.current.store(state);
+        drop(lock);
+    }
+
+    /// Adds those of `records` to the catalog that it lacks.
+    pub fn add_fetched_records(&self, records: Vec<CatalogRecord>) {
+        let _lock = self.replacement_lock.lock();
+        let mut state = State::clone(&self.current.load());
+        if state.add_fetched_records(records) {
+            state.fetch_count += 1;
+            self.current.store(Arc::new(state));
+        }
+    }
+}
 
 /// What readers see. All of its commits are durable.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +67,8 @@ pub(crate) struct State {
     pub confirmed_catalog: Arc<Catalog>,
     /// Entries that another node has supplied ahead of the replicas. They are not stored.
     pub fetched_records: Arc<Vec<CatalogRecord>>,
+    /// The number of times that `fetched_records` has grown.
+    pub fetch_count: u64,
     pub stable_cut: Option<Arc<VersionVector>>,
     /// The cut of new queries. Unlike the stable one, it advances while a replica refuses rows.
     pub readable_cut: Option<Arc<VersionVector>>,
@@ -82,6 +132,19 @@ impl State {
             self.confirmed_catalog.replay_records(confirmed, &self.seals)
         };
         self.set_confirmed_catalog(appended.unwrap_or_else(replay));
+    }
+
+    /// Adds those of `records` that the catalog lacks, and returns whether there were any.
+    fn add_fetched_records(&mut self, mut records: Vec<CatalogRecord>) -> bool {
+        let version = self.catalog.get_version();
+        records.retain(|record| !version.contains_commit(record.provenance.commit.id));
+        records.retain(|record| !record.is_provisional || !self.catalog.contains_record(record));
+        if records.is_empty() {
+            return false;
+        }
+        Arc::make_mut(&mut self.fetched_records).extend_from_slice(&records);
+        self.extend_catalog(records.iter());
+        true
     }
 
     fn set_confirmed_catalog(&mut self, confirmed: Catalog) {

@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rumordb_segment::TARGET_ROW_COUNT;
@@ -32,7 +31,7 @@ use crate::recovery::SalvagedReplica;
 use crate::replica::Replica;
 use crate::segment_delta::SegmentDelta;
 use crate::snapshot::{TableSnapshot, build_snapshot};
-use crate::state::State;
+use crate::state::{PublishedState, State};
 use crate::statistics::{TableStatistics, merge_statistics};
 use crate::summary::MAX_SMALL_REPLAY_BYTE_COUNT;
 use crate::{export, supply};
@@ -77,7 +76,7 @@ pub enum DeltaOutcome {
 /// never wait for a write or for maintenance.
 #[derive(Debug)]
 pub struct Storage {
-    pub(crate) state: ArcSwap<State>,
+    pub(crate) state: PublishedState,
     pub(crate) files: FileStore,
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) options: StorageOptions,

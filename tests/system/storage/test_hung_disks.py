@@ -59,7 +59,6 @@ def test_scan_at_a_node_with_a_hung_disk_uses_another_replica(
         assert fetch_rows_or_sqlstate(reader, "SELECT id FROM stores") == [(1,)]
 
 
-@pytest.mark.xfail_cases("ddl-catalog", "ddl-table", reason="a known issue")
 @needs_loop_devices
 @pytest.mark.parametrize(
     "query",
