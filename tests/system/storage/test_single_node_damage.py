@@ -57,7 +57,9 @@ def remove_second_half(path):
     ],
     ids=["bit", "last_block", "truncation", "removal", "copy"],
 )
-def test_single_node_answers_queries_after_damage_in_a_storage_log(start_cluster, spawn_node, pattern, damage_file):
+def test_single_node_answers_queries_after_damage_in_a_storage_log(
+    start_cluster, spawn_node, pattern, damage_file
+):
     cluster = start_cluster(node_count=1, memory_mib=256)
     cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
     writer = connect_with_token(cluster, 0)
