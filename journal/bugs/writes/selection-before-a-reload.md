@@ -8,6 +8,6 @@
 
 **Fix.** It also remembers which table each name stood for.
 
-A commit that first compares the selected values, such as a deletion, [reads them from the replaced table](grouped-and-uncertain-scans.md).
+The commit [compares the selected values in the replaced table](grouped-and-uncertain-scans.md) with the current ones, so a reload with equal values is no conflict (`test_swap_with_equal_values.py`).
 
 **Test.** `test_write_of_a_row_that_was_selected_before_a_reload`.

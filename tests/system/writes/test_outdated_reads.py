@@ -143,3 +143,22 @@ def test_evicted_lookup_counts_for_a_row_that_is_newer_than_other_evicted_ones(
         operator.execute(f"UPDATE customers SET address = '{address}' WHERE id = 5000")
     application.execute("DELETE FROM customers WHERE id = 5000")
     assert [values["address"] for _, values in fetch_lost_values(operator)] == expected_addresses
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        mark_failure(
+            "TABLE customers", name="scan", reason="The selected values of a scan are erased."
+        ),
+        pytest.param("SELECT * FROM customers WHERE id = 2", id="control"),
+    ],
+)
+def test_lost_update_is_listed_if_it_precedes_a_vacuum_full(start_cluster, query):
+    _, application, operator = start_with_customers(start_cluster)
+    application.execute(query)
+    run_unrelated_requests(application)
+    operator.execute("UPDATE customers SET address = 'High Street' WHERE id = 2")
+    operator.execute("VACUUM FULL customers")
+    application.execute("UPDATE customers SET address = 'Low Street' WHERE id = 2")
+    assert fetch_lost_values(operator) == [("concurrent_update", {"address": "High Street"})]

@@ -28,6 +28,8 @@ pub(super) enum ResultRecipient {
     #[default]
     Server,
     Client,
+    /// A write to this table, whose `RETURNING` clause may show the values that it reads of other tables.
+    Returning(TableId),
     /// A cursor, which adds the rows to these scans when the client fetches them.
     Cursor(Vec<Arc<ScannedKeys>>),
 }
@@ -41,6 +43,12 @@ impl ResultRecipient {
                 Self::Client
             }
             PlanKind::DeclareCursor(..) => Self::Cursor(Vec::new()),
+            PlanKind::Insert(plan) if plan.returning.is_some() => {
+                Self::Returning(plan.table.schema.id)
+            }
+            PlanKind::Modify(plan) if plan.returning.is_some() => {
+                Self::Returning(plan.table.schema.id)
+            }
             _ => Self::Server,
         }
     }
@@ -56,6 +64,7 @@ impl ResultRecipient {
                 *cursor_scans = scans.collect();
                 batches
             }
+            Self::Returning(_) => batches,
             Self::Server | Self::Client => scans.fold(batches, collect_scanned_keys),
         }
     }
@@ -68,6 +77,10 @@ impl Session {
             let (plan, schema) = (&query.plan, &table.schema);
             let keys = match self.snapshot.result_recipient {
                 ResultRecipient::Server => None,
+                ResultRecipient::Returning(target) if target == schema.id => None,
+                ResultRecipient::Returning(_) => {
+                    match_returned_values(&self.node.session_state, plan, schema)
+                }
                 _ => match_scanned_keys(&self.node.session_state, plan, schema),
             };
             keys.map_or_else(|| Access::Aggregation(schema.clone()), Access::KeyedScan)
@@ -147,6 +160,26 @@ fn match_scanned_keys(
     let condition = (scan_count == 1).then(|| ScanCondition::match_plan(state, plan, schema.id));
     let condition = condition.flatten().map(|found| Box::new(found) as _);
     Some(ScannedKeys::new(values, columns, condition, may_omit_others))
+}
+
+/// Returns the values of the table of `schema` that `plan` passes to a write, whose result may show any of them.
+fn match_returned_values(
+    state: &Arc<SessionState>,
+    plan: &LogicalPlan,
+    schema: &Arc<TableSchema>,
+) -> Option<Arc<ScannedKeys>> {
+    let sources = list_result_sources(plan, schema, false);
+    sources.first()?;
+    let columns = sources.into_iter().map(|(column, _)| (column, Exposure::Possible));
+    let values = SelectedValues::new(schema.clone(), Exposure::None, columns);
+    let is_scanned_once = count_scans(plan, schema.id, |_| false) == 1;
+    let condition = is_scanned_once.then(|| ScanCondition::match_plan(state, plan, schema.id));
+    Some(ScannedKeys::new(
+        values,
+        Vec::new(),
+        condition.flatten().map(|found| Box::new(found) as _),
+        true,
+    ))
 }
 
 /// Returns a condition, and the columns that `plan` returns of exactly the rows which satisfy it, if `plan` is a

@@ -8,19 +8,23 @@ use itertools::Itertools;
 use rumordb_types::hash::hash_key;
 use rumordb_types::increment::convert_to_exact;
 use rumordb_types::{
-    ColumnDefinition, ColumnId, ColumnType, CommitId, Cut, Mutation, MutationBody, Operation,
-    RetryReason, SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
+    ColumnDefinition, ColumnId, ColumnType, CommitId, Cut, Mutation, Operation, RetryReason,
+    SqlError, SqlResult, SqlState, TableSchema, Value, VersionVector,
 };
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
-use super::operations::{RowId, list_operations};
+use super::operations::{RowId, get_operations, list_operations};
 use super::outbox_commits::is_till_cut;
 use super::own_writes::{MAX_WRITTEN_KEY_COUNT, Step, ValueSources};
 use super::selected_tables::CopySource;
 use super::selections::{Selection, Selections};
+use super::sources::SourceGroup;
 use super::{KEYS_PER_READ, RowReader};
 use crate::RowReservation;
 use crate::row::Row;
+
+/// The number of sources whose rows one commit reads at the same time.
+const MAX_CONCURRENT_COMPARISON_COUNT: usize = 32;
 
 /// The values of one row that a commit overwrites: the index of each column, and a source of it.
 struct ComparedRow<'a> {
@@ -57,6 +61,9 @@ impl Selections {
         earlier_reads: &mut EarlierReads,
     ) -> (Option<VersionVector>, ValueSources) {
         self.absent_rows = self.list_absent_rows(mutations);
+        // Each source costs two reads of its rows.
+        let operation_count = list_operations(mutations).count().max(1);
+        self.max_source_count = Some((KEYS_PER_READ / operation_count).max(2));
         earlier_reads.add_repeated_increments(self.list_repeated_increments(mutations));
         // A write that was accepted without reading has seen the token.
         let current_cut = &transaction_cut.unwrap_or(token).vector;
@@ -67,6 +74,7 @@ impl Selections {
             Some(cut) => self.find_value_sources(reader, cut, mutations).await,
             None => ValueSources::default(),
         };
+        self.max_source_count = None;
         (cut, sources)
     }
 
@@ -80,11 +88,14 @@ impl Selections {
         mutations: &[Mutation],
         earlier_reads: &mut EarlierReads,
     ) -> Option<VersionVector> {
-        let selections = self.list_selections(mutations);
-        if let [selection] = &selections[..]
+        let groups = self.group_sources(mutations);
+        if let [SourceGroup { selection, .. }] = &groups[..]
             && !is_till_cut(current_cut)
             && self.is_recent(selection)
             && !self.precedes_copy(&selection.cut, mutations)
+            && !mutations
+                .iter()
+                .any(|found| self.find_reloaded_table(found.schema.id, selection).is_some())
             && !self.has_seen_later_writes(mutations)
         {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
@@ -92,18 +103,26 @@ impl Selections {
         let (mut is_readable, max_count) = (true, MAX_ENTRY_COUNT + 1);
         let can_exempt_inserts = reader.is_version_common(9) && !is_till_cut(current_cut);
         let mut named_cuts = HashMap::<_, &VersionVector>::new();
-        let batch_size = (KEYS_PER_READ / list_operations(mutations).count().max(1)).max(1);
-        for batch in selections.chunks(batch_size) {
+        let mut remaining_groups = &groups[..];
+        while !remaining_groups.is_empty() {
+            let mut row_count = 0;
+            let fitting_groups =
+                remaining_groups.iter().take(MAX_CONCURRENT_COMPARISON_COUNT).take_while(|group| {
+                    row_count += group.count_operations();
+                    row_count <= KEYS_PER_READ
+                });
+            let batch;
+            (batch, remaining_groups) = remaining_groups.split_at(fitting_groups.count().max(1));
             if earlier_reads.is_full() {
                 break;
             }
             let mut comparisons = Vec::new();
-            for selection in batch.iter().filter(|_| is_readable) {
-                let cuts = (selection, current_cut);
+            for group in batch.iter().filter(|_| is_readable) {
+                let cuts = (group, current_cut);
                 comparisons.push(self.list_changed_values(reader, cuts, mutations, max_count));
             }
             let mut results = join_all(comparisons).await.into_iter();
-            for selection in batch {
+            for group @ SourceGroup { selection, .. } in batch {
                 // One of the session's own commits may be a copy, which has passed on the values of others.
                 let extended_cut = match self.precedes_copy(&selection.cut, mutations) {
                     false => self.writes.extend_cut(VersionVector::clone(&selection.cut)),
@@ -120,7 +139,7 @@ impl Selections {
                     result => {
                         is_readable &=
                             matches!(result, Some(Err(error)) if is_cut_discarded(&error));
-                        let values = self.list_selected_values(selection, mutations);
+                        let values = self.list_selected_values(group, mutations);
                         (&extended_cut, values.take(max_count).collect())
                     }
                 };
@@ -157,8 +176,8 @@ impl Selections {
         let tables = sources.computed_values.iter().map(|(row, _)| row.0).unique().collect_vec();
         let mutations = mutations.iter().filter(|mutation| tables.contains(&mutation.schema.id));
         for mutation in mutations.map(std::slice::from_ref).collect_vec() {
-            for selection in self.list_selections(mutation) {
-                let cuts = (&selection, &cut.vector);
+            for group in self.group_sources(mutation) {
+                let cuts = (&group, &cut.vector);
                 match self.list_changed_values(reader, cuts, mutation, usize::MAX).await {
                     Ok(found) => sources.changed_values.extend(found.changed_values),
                     Err(error) if is_cut_discarded(&error) => {}
@@ -169,26 +188,28 @@ impl Selections {
         sources
     }
 
-    /// Returns the values that `mutations` overwrite, that `selection` is a source of, and that another session
+    /// Returns the values that `mutations` overwrite, that have a source in `group`, and that another session
     /// may have changed up to `current_cut`. The search ends once it has `max_count` of them.
     async fn list_changed_values(
         &self,
         reader: &impl RowReader,
-        (selection, current_cut): (&Selection, &VersionVector),
+        (group, current_cut): (&SourceGroup, &VersionVector),
         mutations: &[Mutation],
         max_count: usize,
     ) -> SqlResult<Differences> {
-        let mut values = Differences::default();
+        let (mut values, selection) = (Differences::default(), &group.selection);
         if selection.cut.covers(current_cut) {
             return Ok(values);
         }
-        for Mutation { schema, body } in mutations {
-            let MutationBody::Operations(operations) = body else { continue };
+        for (mutation_index, indices) in &group.operations {
+            let Mutation { schema, body } = &mutations[*mutation_index];
+            let operations = get_operations(body);
             let is_upsert = |operation: &Operation| matches!(operation, Operation::Upsert { .. });
             // The update and the upsert of a refreshed row can be in different chunks.
             let has_upsert = operations.iter().any(is_upsert);
-            for chunk in operations.chunks(KEYS_PER_READ) {
-                let build_row = |operation: &Operation| {
+            for chunk in indices.chunks(KEYS_PER_READ) {
+                let build_row = |&index: &u32| {
+                    let operation = &operations[index as usize];
                     let columns = self.list_selected_columns(selection, schema, operation);
                     let build_key = || operation.iter_key(schema).cloned().collect();
                     (!columns.is_empty()).then(|| ComparedRow {
@@ -333,13 +354,11 @@ impl Selections {
     async fn read_selected_rows(
         &self,
         reader: &impl RowReader,
-        Selection { table, cut, .. }: &Selection,
+        selection: &Selection,
         schema: &Arc<TableSchema>,
         keys: &[Row],
     ) -> SqlResult<SelectedRows> {
-        let mut predecessors = self.replaced_tables.get(&schema.id).into_iter().flatten();
-        let replaced =
-            predecessors.find(|old| old.schema.id == *table && !old.is_replaced_by_session);
+        let (cut, replaced) = (&selection.cut, self.find_reloaded_table(schema.id, selection));
         // The cut of a query can hold the staged rows of a copy, but it has shown those of the source.
         let (rows, is_complete) = match (self.find_copy_source(schema.id, cut), replaced) {
             (_, Some(replaced)) if replaced.has_equal_keys => {

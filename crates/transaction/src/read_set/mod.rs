@@ -195,7 +195,7 @@ impl ReadSet {
         if !transaction.returned_row_uses.has_overwrite_in(id, &access) {
             self.returned_rows.record_query(id, &access);
         }
-        if !selections.is_statement_writing {
+        if !selections.is_statement_writing || !matches!(access, Access::Aggregation(_)) {
             selections.record_table(table);
         }
         if is_table_written {

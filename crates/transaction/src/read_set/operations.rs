@@ -15,12 +15,16 @@ pub(super) fn list_operations(
     mutations: &[Mutation],
 ) -> impl Iterator<Item = (&TableSchema, &Operation)> {
     mutations.iter().flat_map(|Mutation { schema, body }| {
-        let operations = match body {
-            MutationBody::Operations(operations) => &operations[..],
-            MutationBody::Blocks(_) => &[],
-        };
-        operations.iter().map(|operation| (&**schema, operation))
+        get_operations(body).iter().map(|operation| (&**schema, operation))
     })
+}
+
+/// Returns the operations of `body`. Blocks have none.
+pub(super) fn get_operations(body: &MutationBody) -> &[Operation] {
+    match body {
+        MutationBody::Operations(operations) => operations,
+        MutationBody::Blocks(_) => &[],
+    }
 }
 
 pub(super) fn identify_row(schema: &TableSchema, operation: &Operation) -> RowId {

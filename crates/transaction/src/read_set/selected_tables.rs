@@ -182,6 +182,16 @@ impl Selections {
         predecessors.map(|replaced| replaced.schema.id).collect()
     }
 
+    /// Returns the table of `selection`, if another session has replaced that by `table`.
+    pub fn find_reloaded_table(
+        &self,
+        table: TableId,
+        selection: &Selection,
+    ) -> Option<&ReplacedTable> {
+        let mut predecessors = self.replaced_tables.get(&table)?.iter();
+        predecessors.find(|old| old.schema.id == selection.table && !old.is_replaced_by_session)
+    }
+
     /// Returns the schema with which the latest query has read `table`.
     pub fn find_selected_schema(&self, table: TableId) -> Option<&Arc<TableSchema>> {
         self.selected_tables.iter().map(|found| &found.schema).rfind(|schema| schema.id == table)

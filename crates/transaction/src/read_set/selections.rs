@@ -85,10 +85,12 @@ pub(super) struct Selections {
     examined_mutation_counts: HashMap<TableId, usize>,
     /// The keys that the running commit inserts before any other write of them.
     pub absent_rows: HashSet<RowId>,
+    /// The number of sources with which the running commit compares a value: the oldest, and the latest ones.
+    pub max_source_count: Option<usize>,
     /// The values of the running commit that its queries have shown, and the cut of those.
     pub reselection: Option<(HashSet<Cell>, VersionVector)>,
     pub writes: OwnWrites,
-    /// Whether the current statement writes, so that its queries return no rows to the client.
+    /// Whether the current statement writes, so that only its `RETURNING` clause can show what its queries read.
     pub is_statement_writing: bool,
     /// Whether such a statement of the open transaction has scanned a table.
     pub has_writing_scan: bool,
@@ -187,7 +189,9 @@ impl Selections {
     ) {
         if self.is_statement_writing {
             self.has_writing_scan = true;
-            return;
+            if matches!(access, Access::Aggregation(_)) {
+                return;
+            }
         }
         let deferred_cut = self.deferred_queries.back().map(|(_, _, cut)| cut.clone());
         match deferred_cut

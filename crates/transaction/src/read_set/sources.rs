@@ -5,7 +5,7 @@
 //! less is known adds a source, and removes none.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -16,8 +16,8 @@ use rumordb_types::{
 };
 
 use super::operations::{
-    RowId, get_assignments, identify_row, inserts_row, list_operations, overwrites_column,
-    overwrites_values,
+    RowId, get_assignments, get_operations, identify_row, inserts_row, list_operations,
+    overwrites_column, overwrites_values,
 };
 use super::own_writes::MAX_WRITTEN_KEY_COUNT;
 use super::selections::{Selection, Selections};
@@ -33,6 +33,19 @@ struct Candidate<'a> {
     is_certain: bool,
     /// Whether [`record_omitted_rows`](super::ReadSet::record_omitted_rows) can still refute that.
     is_provisional: bool,
+}
+
+/// The sources with the cut and the table of `selection`.
+pub(super) struct SourceGroup {
+    pub selection: Selection,
+    /// The operations with such a source: the index of a mutation, and ascending indices in that.
+    pub operations: Vec<(usize, Vec<u32>)>,
+}
+
+impl SourceGroup {
+    pub fn count_operations(&self) -> usize {
+        self.operations.iter().map(|(_, indices)| indices.len()).sum()
+    }
 }
 
 impl<'a> Candidate<'a> {
@@ -151,7 +164,11 @@ impl Selections {
         let columns = schema.columns.iter().enumerate();
         let columns = columns.filter(|(_, column)| overwrites_column(operation, column.id));
         let list_sources = |(index, column)| {
-            self.list_sources(&candidates, row, column).into_iter().map(move |source| {
+            let mut sources = self.list_sources(&candidates, row, column);
+            if let Some(max_count) = self.max_source_count.filter(|&count| count < sources.len()) {
+                sources.drain(max_count - 1..sources.len() - 1);
+            }
+            sources.into_iter().map(move |source| {
                 (index, absence_scan.filter(|scan| scan.time > source.time).unwrap_or(source))
             })
         };
@@ -241,16 +258,30 @@ impl Selections {
         })
     }
 
-    /// Returns the sources of the values that `mutations` overwrite, one for each cut and table, oldest first.
-    pub fn list_selections(&self, mutations: &[Mutation]) -> Vec<Selection> {
-        list_operations(mutations)
-            .flat_map(|(schema, operation)| self.list_column_sources(schema, operation))
-            .map(|(_, selection)| selection)
-            .unique_by(|selection| (selection.time, selection.table))
-            .sorted_by_key(|selection| selection.time)
-            .unique_by(|selection| (Arc::as_ptr(&selection.cut).addr(), selection.table))
-            .cloned()
-            .collect()
+    /// Returns the sources of the values that `mutations` overwrite, oldest first.
+    pub fn group_sources(&self, mutations: &[Mutation]) -> Vec<SourceGroup> {
+        let mut groups = HashMap::new();
+        for (mutation_index, mutation) in mutations.iter().enumerate() {
+            for (index, (schema, operation)) in
+                (0..).zip(list_operations(std::slice::from_ref(mutation)))
+            {
+                for (_, source) in self.list_column_sources(schema, operation) {
+                    let key = (Arc::as_ptr(&source.cut).addr(), source.table);
+                    let build_group =
+                        || SourceGroup { selection: source.clone(), operations: Vec::new() };
+                    let group = groups.entry(key).or_insert_with(build_group);
+                    if source.time < group.selection.time {
+                        group.selection = source.clone();
+                    }
+                    match group.operations.last_mut().filter(|last| last.0 == mutation_index) {
+                        Some((_, indices)) if indices.last() == Some(&index) => {}
+                        Some((_, indices)) => indices.push(index),
+                        None => group.operations.push((mutation_index, vec![index])),
+                    }
+                }
+            }
+        }
+        groups.into_values().sorted_by_key(|group| group.selection.time).collect()
     }
 
     /// Returns the columns that `operation` overwrites, each with a source that has the cut and the table of `selection`.
@@ -268,16 +299,20 @@ impl Selections {
         sources
     }
 
-    /// Iterates over the values of [`Self::list_selected_columns`] in all `mutations`.
+    /// Iterates over the values that `mutations` overwrite, and that have a source in `group`.
     pub fn list_selected_values(
         &self,
-        selection: &Selection,
+        group: &SourceGroup,
         mutations: &[Mutation],
     ) -> impl Iterator<Item = (RowId, ColumnId)> {
-        list_operations(mutations).flat_map(move |(schema, operation)| {
-            let row = identify_row(schema, operation);
-            let columns = self.list_selected_columns(selection, schema, operation).into_iter();
-            columns.map(move |(index, _)| (row, schema.columns[index].id))
+        group.operations.iter().flat_map(move |(mutation_index, indices)| {
+            let Mutation { schema, body } = &mutations[*mutation_index];
+            indices.iter().flat_map(move |&index| {
+                let operation = &get_operations(body)[index as usize];
+                let row = identify_row(schema, operation);
+                let columns = self.list_selected_columns(&group.selection, schema, operation);
+                columns.into_iter().map(move |(index, _)| (row, schema.columns[index].id))
+            })
         })
     }
 

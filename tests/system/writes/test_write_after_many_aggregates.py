@@ -1,0 +1,43 @@
+"""The duration of a large write whose connection has run aggregate queries at many cuts."""
+
+import time
+
+import pytest
+from support.conflicts import fetch_lost_values
+from support.connections import connect_two_clients, pass_token
+
+SETUP = """CREATE TABLE stock (id int PRIMARY KEY, quantity int DEFAULT 1, price int DEFAULT 1);
+    INSERT INTO stock (id) SELECT generate_series(1, 60000); CREATE TABLE events (id int)"""
+
+
+def measure_deletion(editor, other, query_count, condition):
+    """Return the seconds of a DELETE that follows `query_count` aggregate queries, each at another cut."""
+    editor.execute("DISCARD ALL")
+    for _ in range(query_count):
+        editor.execute("SELECT sum(quantity), sum(price) FROM stock")
+        other.execute("INSERT INTO events VALUES (1)")
+        pass_token(other, editor)
+    start_time = time.monotonic()
+    editor.execute(f"DELETE FROM stock WHERE {condition}")
+    return time.monotonic() - start_time
+
+
+@pytest.mark.load_sensitive
+@pytest.mark.parametrize("query_count", [1, 32], ids=["1_query", "32_queries"])
+def test_aggregate_queries_do_not_slow_a_later_write(start_cluster, query_count):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    baseline_seconds = measure_deletion(editor, other, 1, "id <= 30000")
+    assert measure_deletion(editor, other, query_count, "id > 30000") < 1 + 10 * baseline_seconds
+
+
+@pytest.mark.parametrize("query_index", [0, 15, 31], ids=["first", "middle", "last"])
+def test_large_write_lists_a_lost_update_between_aggregate_queries(start_cluster, query_index):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    for index in range(32):
+        editor.execute("SELECT sum(quantity) FROM stock")
+        other.execute(
+            f"UPDATE stock SET quantity = 50 WHERE id = {1 if index == query_index else 60000}"
+        )
+        pass_token(other, editor)
+    editor.execute("UPDATE stock SET quantity = 9 WHERE id <= 20000")
+    assert fetch_lost_values(editor) == [("concurrent_update", {"quantity": 50})]
