@@ -38,6 +38,10 @@ impl ClientCommits {
         self.add_run(CommitRun { origin, first: sequence, last: sequence, last_increment });
     }
 
+    pub(crate) fn contains_commit(&self, CommitId { origin, sequence }: CommitId) -> bool {
+        self.0.iter().any(|run| run.origin == origin && (run.first..=run.last).contains(&sequence))
+    }
+
     pub(crate) fn join_commits(&mut self, other: &Self) {
         other.0.iter().for_each(|&run| self.add_run(run));
     }

@@ -29,6 +29,7 @@ of a copy supplies added columns and converts to `NUMERIC`.
 
 **Wrong guesses.** The first version discarded own increments once a scan had "returned" the row, which a later test of its condition could refute. One of 150 random histories then listed the session's own value.
 The hash of a looked-up value first took the lower half of `hash_integer`, which is 0 for every small integer, so no lost update was listed after a `VACUUM FULL`.
+A column that a query's schema has neither by id nor by name first counted as not shown, which hid a lost update after a rename and a copy (`writes/test_renamed_column_in_a_copy.py`). It now counts as possibly shown.
 
 **Cost.** A write reads its rows twice for each source with another cut, up to 33 of them, concurrently for a small commit. An aggregate such as `sum(quantity)` and an earlier query of another column are
 now lasting sources, so a connection that later sets that column without selecting it can list a false conflict, once for each value. A lookup keeps 5 bytes for each column.

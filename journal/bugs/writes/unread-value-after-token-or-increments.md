@@ -15,6 +15,9 @@ Of the other runs, the write names the last 8 commits as seen. It names none wit
 **Cost.** A token is up to about 20 characters longer for each such run, of which there is usually none or one. Earlier releases ignore the suffix, and their tokens name no commit. A client that changes its connection at a busy
 cut-off node can conflict with its own increments and older values.
 
+**Found in a test of that fix (by a model).** A `SET LOCAL` kept the connection's own writes of the previous client, which hid its values from the next. It now keeps only those that the new token names.
+The 8 entries for each value also filled a commit at 512 values, so that all were listed. A value now omits the given commits that precede the connection's own write of it.
+
 **Not changed.** Connections without a token share an identity, but can be different tills, so their unread overwrites of each other stay listed.
 
-**Tests.** `writes/test_unread_pool_writes.py`.
+**Tests.** `writes/test_unread_pool_writes.py`, `writes/test_unread_writes_with_local_tokens.py`, `writes/test_large_unread_writes_with_tokens.py`.

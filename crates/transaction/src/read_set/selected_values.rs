@@ -57,7 +57,16 @@ impl SelectedValues {
 
     /// Returns the exposure of `column`, which may belong to a later definition or a copy of the table.
     pub(super) fn get_exposure(&self, column: &ColumnDefinition) -> Exposure {
-        self.find_index(column).map_or(self.default_exposure, |index| self.exposures[index])
+        match (self.find_index(column), self.default_exposure) {
+            (Some(index), _) => self.exposures[index],
+            // A rename and a copy together change both the name and the id of a selected column.
+            (None, Exposure::None | Exposure::Row)
+                if self.exposures.iter().any(|&found| found >= Exposure::Possible) =>
+            {
+                Exposure::Possible
+            }
+            (None, exposure) => exposure,
+        }
     }
 
     /// Returns whether the query has certainly shown the column `id` of the rows that it has returned.

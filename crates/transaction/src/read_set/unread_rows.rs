@@ -44,6 +44,10 @@ impl UnreadRows {
     pub fn record_given_token(&mut self, commits: &ClientCommits, is_new_client: bool) {
         if is_new_client {
             (self.given_commits, self.client_commits) = Default::default();
+            self.own_writers.retain(|_, writers| {
+                *writers = writers.map(|writer| writer.filter(|&id| commits.contains_commit(id)));
+                writers.iter().any(Option::is_some)
+            });
         }
         self.given_commits.join_commits(commits);
         self.client_commits.join_commits(commits);
@@ -97,7 +101,14 @@ impl UnreadRows {
                 .flat_map(move |column| {
                     let cells = [None, Some(column)].into_iter();
                     let writers = cells.filter_map(move |cell| self.own_writers.get(&(row, cell)));
-                    let commits = writers.flatten().flatten().chain(given_commits).copied();
+                    let own_commits = writers.flatten().flatten();
+                    // The session's own later write has replaced a given one as the writer of the value.
+                    let is_replaced = |given: &CommitId| {
+                        (own_commits.clone())
+                            .any(|own| own.origin == given.origin && own.sequence >= given.sequence)
+                    };
+                    let given = given_commits.iter().filter(|id| !is_replaced(id)).collect_vec();
+                    let commits = own_commits.chain(given).copied();
                     let entries = commits.unique().map(Some).pad_using(1, |_| None);
                     entries.map(move |own_increment| ReadValue { row, column, own_increment })
                 })
