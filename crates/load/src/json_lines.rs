@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use arrow::array::RecordBatch;
 use encoding_rs::Encoding;
 use itertools::Itertools;
-use rumordb_sql::{list_json_elements, list_json_fields, quote_element, unquote_json};
-use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState};
+use rumordb_sql::{build_array_value, list_json_elements, list_json_fields, unquote_json};
+use rumordb_types::{ColumnType, ElementType, SqlError, SqlResult, SqlState, Value};
 
-use crate::convert::{ColumnBuilder, standardize_text};
+use crate::convert::{ColumnBuilder, parse_value};
 use crate::csv::{BlockReader, TextBlock};
 use crate::location::InputFile;
 use crate::table::{FieldMapping, Table, check_field_names};
@@ -91,6 +91,8 @@ impl JsonLinesFile {
     ) -> SqlResult<RecordBatch> {
         // A number of JSON has one notation.
         let number_options = &FormatOptions { decimal_separator: None, ..options.clone() };
+        let select_options =
+            |json: &str| if json.starts_with('"') { options } else { number_options };
         let mut builders = self
             .mapping
             .fields
@@ -101,26 +103,15 @@ impl JsonLinesFile {
             for (builder, (index, column)) in builders.iter_mut().zip(&self.mapping.fields) {
                 let position = fields.binary_search_by(|(key, _)| (**key).cmp(&self.keys[*index]));
                 let json = position.map_or("null", |position| fields[position].1);
-                let value_options = if json.starts_with('"') { options } else { number_options };
-                let text = match json {
-                    json if json != "null" && column.column_type.is_json() => Ok(Some(json.into())),
-                    json if json.starts_with('[')
-                        && let ColumnType::Array(element) = column.column_type =>
-                    {
-                        format_array(json, element.to_column_type(), options)
-                            .map(|text| Some(text.into()))
+                match column.column_type {
+                    ColumnType::Array(element_type) if json.starts_with('[') => {
+                        parse_array(json, element_type, select_options)
+                            .map(|array| builder.append_array(array))
                     }
-                    json if json.starts_with(['[', '{'])
-                        && column.column_type == ColumnType::Bytea =>
-                    {
-                        let message = "an array or an object is not a value of type bytea";
-                        Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
-                    }
-                    json => unquote_json(json),
-                };
-                text.and_then(|text| {
-                    builder.append_text_with_options(text.as_deref(), value_options)
-                })
+                    column_type => extract_text(json, column_type).and_then(|text| {
+                        builder.append_text_with_options(text.as_deref(), select_options(json))
+                    }),
+                }
                 .map_err(|error| add_location(error, format_args!("column \"{}\"", column.name)))?;
             }
             Ok(())
@@ -149,20 +140,30 @@ fn visit_objects(
     Ok(())
 }
 
-/// Returns the array `json` in the notation of PostgreSQL. Its strings have the notation of `options`.
-fn format_array(
+/// Returns the text that `json` supplies for a value of `column_type`, or `None` for NULL.
+fn extract_text(json: &str, column_type: ColumnType) -> SqlResult<Option<Cow<'_, str>>> {
+    if json != "null" && column_type.is_json() {
+        return Ok(Some(json.into()));
+    }
+    if json.starts_with(['[', '{']) && column_type == ColumnType::Bytea {
+        let message = "an array or an object is not a value of type bytea";
+        return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+    }
+    unquote_json(json)
+}
+
+/// Parses each element of the array `json` as a scalar, with the options that `select_options` returns for it.
+fn parse_array<'a>(
     json: &str,
-    element_type: ColumnType,
-    options: &FormatOptions,
-) -> SqlResult<String> {
-    let format_element = |element: &str| match unquote_json(element)? {
-        Some(text) if element.starts_with('"') => {
-            Ok(quote_element(Some(&standardize_text(element_type, &text, options)?)))
-        }
-        text => Ok(quote_element(text.as_deref())),
+    element_type: ElementType,
+    select_options: impl Fn(&str) -> &'a FormatOptions,
+) -> SqlResult<Value> {
+    let column_type = element_type.to_column_type();
+    let parse_element = |element: &str| match extract_text(element, column_type)? {
+        Some(text) => parse_value(column_type, &text, select_options(element)),
+        None => Ok(Value::Null),
     };
-    let elements = list_json_elements(json)?.into_iter().map(format_element);
-    elements.process_results(|mut elements| format!("{{{}}}", elements.join(",")))
+    build_array_value(element_type, list_json_elements(json)?.into_iter().map(parse_element))
 }
 
 fn parse_object(line: &str) -> SqlResult<Fields<'_>> {

@@ -110,8 +110,10 @@ pub fn convert_array(
         }
         return Ok(texts);
     }
-    let is_local_time = column.column_type == ColumnType::TimestampTz
-        && !matches!(array.data_type(), DataType::Timestamp(_, Some(_)));
+    let is_local_time = matches!(
+        column.column_type,
+        ColumnType::TimestampTz | ColumnType::Array(ElementType::TimestampTz)
+    ) && !matches!(array.data_type(), DataType::Timestamp(_, Some(_)));
     let zone = if is_local_time { options.get_time_zone() } else { TimeZone::UTC };
     let array = simplify_array(array, column, options)?;
     let infinite_rows = find_infinite_rows(&array)?;

@@ -17,7 +17,6 @@ use rumordb_types::array::build_array;
 use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 pub use self::array::{RowError, check_convertible, convert_array};
-pub use self::notation::standardize_text;
 pub use self::temporal::set_time_zone;
 use crate::FormatOptions;
 use crate::table::TableColumn;
@@ -77,6 +76,14 @@ impl<'a> ColumnBuilder<'a> {
         Ok(())
     }
 
+    /// Appends `array`, which has the array type of the column.
+    pub fn append_array(&mut self, array: Value) {
+        match &mut self.values {
+            Values::Parsed(values) => values.push(array),
+            Values::Texts(_) => unreachable!("only a text column has `Values::Texts`"),
+        }
+    }
+
     pub fn finish_array(self) -> SqlResult<ArrayRef> {
         match self.values {
             Values::Texts(mut texts) => Ok(Arc::new(texts.finish())),
@@ -114,7 +121,11 @@ fn build_null_error() -> SqlError {
 }
 
 /// Parses `text` as `COPY` does, after rewriting the notations that `options` select.
-fn parse_value(column_type: ColumnType, text: &str, options: &FormatOptions) -> SqlResult<Value> {
+pub fn parse_value(
+    column_type: ColumnType,
+    text: &str,
+    options: &FormatOptions,
+) -> SqlResult<Value> {
     if let ColumnType::Array(element) = column_type {
         let parse_element = |text: String| parse_value(element.to_column_type(), &text, options);
         let elements = parse_elements(text)?.into_iter();
