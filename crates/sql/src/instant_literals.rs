@@ -40,19 +40,57 @@ pub fn refuse_relative_literals(
     node: &impl Visit,
     bind_node: impl FnOnce() -> SqlResult<HashSet<String>>,
 ) -> SqlResult<()> {
-    let mut visitor = RelativeLiteralVisitor(Vec::new());
-    let _ = node.visit(&mut visitor);
-    if visitor.0.is_empty() {
+    let texts = list_relative_texts(node);
+    if texts.is_empty() {
         return Ok(());
     }
     let instant_texts = bind_node()?;
-    match visitor.0.iter().find(|text| instant_texts.contains(*text)) {
+    match texts.iter().find(|text| instant_texts.contains(*text)) {
         Some(text) => Err(SqlError::unsupported(format_args!(
-            "the literal '{text}' as a date or a timestamp in a stored definition"
+            "the literal '{}' as a date or a timestamp in a stored definition",
+            text.to_ascii_lowercase()
         ))
         .with_hint("Use now() or current_date for the time of each use, or else a fixed time.")),
         None => Ok(()),
     }
+}
+
+/// Like [`refuse_relative_literals`], but ignores equal literals in the views and functions that `node` uses.
+fn refuse_own_relative_literals<T: Visit + VisitMut + Clone>(
+    node: &T,
+    bind_node: impl Fn(T) -> SqlResult<HashSet<String>>,
+) -> SqlResult<()> {
+    if list_relative_texts(node).is_empty() {
+        return Ok(());
+    }
+    let instant_texts = bind_node(node.clone())?;
+    let Err(error) = refuse_relative_literals(node, || Ok(instant_texts.clone())) else {
+        return Ok(());
+    };
+    // Equal literals get the same tag, so that an expression still matches its copy in `GROUP BY`.
+    let mut tagged = node.clone();
+    visit_texts(&mut tagged, |text| {
+        if parse_relative_instant(text).is_some()
+            && let Some(variant) = find_unused_case_variant(text, &instant_texts)
+        {
+            *text = variant;
+        }
+    });
+    refuse_relative_literals(&tagged, || bind_node(tagged.clone()).map_err(|_| error))
+}
+
+/// Returns `word` in a letter case that `used_texts` does not contain.
+fn find_unused_case_variant(word: &str, used_texts: &HashSet<String>) -> Option<String> {
+    let cases =
+        word.chars().map(|letter| [letter.to_ascii_lowercase(), letter.to_ascii_uppercase()]);
+    cases.multi_cartesian_product().map(String::from_iter).find(|text| !used_texts.contains(text))
+}
+
+/// Returns the string literals and array elements of `node` that are a word such as `now`.
+fn list_relative_texts(node: &impl Visit) -> Vec<String> {
+    let mut visitor = RelativeLiteralVisitor(Vec::new());
+    let _ = node.visit(&mut visitor);
+    visitor.0
 }
 
 struct RelativeLiteralVisitor(Vec<String>);
@@ -61,8 +99,11 @@ impl Visitor for RelativeLiteralVisitor {
     type Break = ();
 
     fn pre_visit_value(&mut self, literal: &ValueWithSpan) -> ControlFlow<()> {
-        let text = literal.value.clone().into_string();
-        self.0.extend(text.filter(|text| parse_relative_instant(text).is_some()));
+        if let Some(text) = literal.value.clone().into_string() {
+            let texts = parse_elements(&text).unwrap_or_else(|_| vec![Some(text)]);
+            let texts = texts.into_iter().flatten();
+            self.0.extend(texts.filter(|text| parse_relative_instant(text).is_some()));
+        }
         ControlFlow::Continue(())
     }
 }
@@ -74,7 +115,7 @@ pub fn add_offsets_to_literals<T: Visit + VisitMut + Clone>(
     zone: TimeZone,
     bind_node: impl Fn(T) -> SqlResult<HashSet<String>>,
 ) -> SqlResult<Option<T>> {
-    refuse_relative_literals(&node, || bind_node(node.clone()))?;
+    refuse_own_relative_literals(&node, &bind_node)?;
     let (mut tagged, mut tagged_texts) = (node.clone(), Vec::new());
     visit_candidates(&mut tagged, zone, |text, _| {
         // Equal texts can have different types. Trailing whitespace tells them apart.
@@ -100,14 +141,23 @@ pub fn add_offsets_to_literals<T: Visit + VisitMut + Clone>(
 fn visit_candidates(
     node: &mut impl VisitMut,
     zone: TimeZone,
-    visit: impl FnMut(&mut String, rumordb_types::Value),
+    mut visit: impl FnMut(&mut String, rumordb_types::Value),
 ) {
-    let _ = node.visit(&mut CandidateVisitor(zone, visit));
+    visit_texts(node, |text| {
+        if let Ok(instant) = parse_text_in_zone(TimestampTz, text, zone) {
+            visit(text, instant);
+        }
+    });
 }
 
-struct CandidateVisitor<F>(TimeZone, F);
+/// Calls `visit` with each string literal, and with each element of an array literal.
+fn visit_texts(node: &mut impl VisitMut, visit: impl FnMut(&mut String)) {
+    let _ = node.visit(&mut CandidateVisitor(visit));
+}
 
-impl<F: FnMut(&mut String, rumordb_types::Value)> VisitorMut for CandidateVisitor<F> {
+struct CandidateVisitor<F>(F);
+
+impl<F: FnMut(&mut String)> VisitorMut for CandidateVisitor<F> {
     type Break = ();
 
     fn pre_visit_value(&mut self, literal: &mut ValueWithSpan) -> ControlFlow<()> {
@@ -118,11 +168,7 @@ impl<F: FnMut(&mut String, rumordb_types::Value)> VisitorMut for CandidateVisito
         else {
             return ControlFlow::Continue(());
         };
-        let mut visit_text = |text: &mut String| {
-            if let Ok(instant) = parse_text_in_zone(TimestampTz, text, self.0) {
-                (self.1)(text, instant);
-            }
-        };
+        let visit_text = &mut self.0;
         visit_text(text);
         if let Ok(mut elements) = parse_elements(text) {
             let original_elements = elements.clone();

@@ -12,6 +12,10 @@
 
 **Failed.** The first version refused a view with the label `'today'` that called a function with the date `'today'` in its string body. The literals of such a body are no longer recorded.
 
+**Follow-up.** An independent test of the fix (by a model) found two more errors. The elements of an array literal such as `'{today}'` were not compared with the recorded literals; now they are.
+A view with the label `'today'` was refused if it read an older view with the date `'today'`, because the binder records texts and not their origin. After a match, the definition is now bound again with its own
+literals in an unused letter case, and only those count. `CREATE FUNCTION` lacks that second binding, because it binds a call and not the body's syntax tree, so it still refuses such a label after `RETURN` or in a default.
+
 **Cost.** A script that creates such a definition must use `now()` or `current_date`. Stored definitions keep their meaning, also in a restore.
 
 **Tests.** `sql/test_relative_time_literals.py`.

@@ -4,6 +4,7 @@ import psycopg
 import pytest
 from support.cluster import fetch_value
 from support.connections import FEATURE_NOT_SUPPORTED, capture_error
+from support.upgrades import start_previous_cluster, upgrade_nodes
 
 
 def count_later_rows_in_view(start_cluster, format_bound):
@@ -35,6 +36,13 @@ def test_view_with_an_absolute_time_control(start_cluster):
         "CREATE VIEW recent AS SELECT DATE 'Today'",
         "CREATE VIEW recent AS SELECT $$tomorrow$$::timestamp",
         "CREATE VIEW recent AS SELECT (SELECT current_date IN ('yesterday', '2024-01-01'))",
+        "CREATE VIEW recent AS SELECT '{today}'::date[]",
+        "CREATE VIEW recent AS SELECT '{NULL, \"Now\"}'::timestamptz[]",
+        "CREATE VIEW recent AS SELECT DATE '2026-01-01' = ANY ('{today,yesterday}')",
+        "CREATE VIEW recent AS SELECT ARRAY[DATE 'today']",
+        "CREATE TABLE recent (day date CHECK (day = ANY ('{today}')))",
+        "CREATE TABLE recent (days date[] DEFAULT '{today}'::date[])",
+        "CREATE FUNCTION get_days() RETURNS date[] LANGUAGE sql RETURN '{today}'::date[]",
         "CREATE TABLE recent (day date DEFAULT 'today'::date + 1)",
         "CREATE TABLE recent (day date CHECK (day <= 'today'))",
         "CREATE FUNCTION get_day() RETURNS date LANGUAGE sql RETURN 'today'",
@@ -55,3 +63,29 @@ def test_definition_accepts_a_relative_word_that_is_no_literal_of_a_time(unprepa
             FROM sales GROUP BY CASE WHEN day >= get_day() - 1 THEN 'today' END""")
     unprepared_connection.execute("INSERT INTO sales DEFAULT VALUES")
     assert unprepared_connection.execute("TABLE labels").fetchall() == [("today", 1)]
+
+
+def test_definition_accepts_a_relative_word_in_a_text_array(unprepared_connection):
+    unprepared_connection.execute(
+        "CREATE VIEW labels AS SELECT '{today}'::text[] AS labels, 'now' = ANY ('{now}') AS is_now"
+    )
+    assert unprepared_connection.execute("TABLE labels").fetchall() == [(["today"], True)]
+
+
+@pytest.mark.upgrade
+def test_relative_literal_of_an_older_view_does_not_refuse_a_label(start_cluster):
+    cluster = start_previous_cluster(
+        start_cluster,
+        "CREATE VIEW days AS SELECT DATE 'today' AS day, DATE 'todaY' AS other_day",
+        node_count=1,
+    )
+    upgrade_nodes(cluster, 0)
+    connection = cluster.connect()
+    connection.execute("""
+        CREATE VIEW labels AS SELECT *, 'today' AS label, '{today}'::text[] AS labels FROM days;
+        CREATE VIEW groups AS SELECT 'today' || day AS label FROM days GROUP BY 'today' || day""")
+    rows = connection.execute("SELECT label, labels FROM labels").fetchall()
+    assert rows == [("today", ["today"])]
+    for condition in ["day = 'today'", "day = 'TODAY'", "day = ANY ('{today}')"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(f"CREATE VIEW recent AS SELECT 'today' FROM days WHERE {condition}")
