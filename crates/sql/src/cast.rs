@@ -28,7 +28,7 @@ use crate::sql_type::{
 use crate::text::array::parse_lists;
 use crate::text::number::{parse_big_decimal, round_for_rerounding};
 use crate::text::{ParseError, fit_text};
-use crate::{TextColumn, TimeZone, parse_text_in_zone};
+use crate::{ParsingGrowth, TextColumn, TimeZone};
 
 /// Returns the operand if `expression` is a cast that does not depend on a time zone other than UTC.
 pub fn match_utc_cast(expression: &Expr) -> Option<&Expr> {
@@ -415,8 +415,9 @@ fn parse_values(
     column_type: ColumnType,
     zone: TimeZone,
 ) -> SqlResult<ArrayRef> {
+    let growth = ParsingGrowth::default();
     let values = texts.iter().map(|text| {
-        text.map_or(Ok(Value::Null), |text| parse_text_in_zone(column_type, text, zone))
+        text.map_or(Ok(Value::Null), |text| growth.parse_text(column_type, text, zone))
     });
     build_array(column_type, &values.collect::<SqlResult<Vec<_>>>()?)
 }

@@ -17,6 +17,7 @@ So an `UPDATE` or `DELETE` also checks the free memory of the process after each
 **Cost.** Writes to tables of more than about eight columns convert shorter batches, which was not timed. An upsert with a condition reserves assignments for all its rows.
 `RETURNING id` still keeps whole rows, so it fails with `53200` for thousands of very wide ones.
 
-**Not tried.** The same test once saw an Arrow `COPY` of `jsonb` texts that grow when they are normalized, such as `1e999`.
+**The same mistake.** A `jsonb` with numbers such as `1e999` grows 200-fold when it is parsed, and only the size of each single value was checked. A cast, an array and a chunk of `COPY`
+now check the sum of that growth, and fail with `53200`.
 
-**Tests.** `limits/test_wide_assignments.py` and `limits/test_wide_table_writes.py`.
+**Tests.** `test_json_that_grows_when_it_is_parsed_stays_within_the_memory_limit`, `limits/test_wide_assignments.py` and `limits/test_wide_table_writes.py`.

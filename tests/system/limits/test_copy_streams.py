@@ -3,8 +3,11 @@
 import struct
 
 import pyarrow as pa
+import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
+from support.connections import capture_error
 from support.loading import copy_arrow_table
+from support.resources import OUT_OF_MEMORY, assert_memory_is_within_limit
 
 
 def check_copy_of_one_value(cluster, column_type, array, expected):
@@ -106,3 +109,17 @@ def test_connection_is_usable_after_oversized_copy_data(start_cluster):
 
 def test_connection_is_usable_after_oversized_copy_data_control(start_cluster):
     check_query_after_oversized_copy_data(start_cluster(1), message_count=1)
+
+
+@pytest.mark.parametrize("source", ["arrow", "cast"])
+def test_json_that_grows_when_it_is_parsed_stays_within_the_memory_limit(start_cluster, source):
+    """A document of 600 bytes becomes one of 100 KB."""
+    cluster, document = start_cluster(1, memory_mib=256), f"[{','.join(['1e999'] * 100)}]"
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE documents (body jsonb); CREATE TABLE texts (body text)")
+    table = pa.table({"body": [document] * 8000})
+    error = copy_arrow_table(connection, "documents" if source == "arrow" else "texts", table)
+    if source == "cast":
+        error = capture_error(connection, "SELECT body::jsonb FROM (TABLE texts LIMIT 8000) copied")
+    assert_memory_is_within_limit(cluster)
+    assert error.sqlstate == OUT_OF_MEMORY

@@ -9,7 +9,7 @@ import psycopg
 import pytest
 from support.cluster import fetch_value
 from support.connections import capture_error, connect_separate_client, connect_with_token
-from support.loading import load_file_with_settings
+from support.loading import back_up_and_restore, load_file_with_settings
 from support.resources import assert_memory_is_within_limit, create_numbers
 
 
@@ -218,3 +218,19 @@ def test_row_grows_up_to_an_eighth_of_the_memory_limit(start_cluster, statement)
         connection.execute(statement.format("d"))
     connection.execute("UPDATE documents SET a = NULL WHERE id = 1")
     assert connection.execute(statement.format("d")).rowcount == 1
+
+
+@pytest.mark.xfail(reason="a known issue")
+def test_backup_of_grown_rows_stays_within_the_memory_limit(start_cluster, tmp_path):
+    """Each of two rows grows to 54 MB."""
+    source, target = (start_cluster(node_count=1, memory_mib=256) for _ in range(2))
+    columns, connection = ", ".join(f"page_{index} bytea" for index in range(8)), source.connect()
+    connection.execute(f"CREATE TABLE scans (id int PRIMARY KEY, {columns})")
+    for key in range(2):
+        connection.execute("INSERT INTO scans VALUES (%s, %b)", [key, os.urandom(27_000_000)])
+        for index in range(1, 8):
+            statement = f"UPDATE scans SET page_{index} = %b WHERE id = {key}"
+            connection.execute(statement, [os.urandom(3_900_000)])
+    back_up_and_restore(source, target, tmp_path / "backup")
+    assert_memory_is_within_limit(source)
+    assert_memory_is_within_limit(target)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::{Buf, Bytes};
-use rumordb_sql::TimeZone;
+use rumordb_sql::{ParsingGrowth, TimeZone};
 use rumordb_statement::limits::MAX_MESSAGE_BYTES;
 use rumordb_statement::{ColumnMapping, CopyDecoder, Row, add_location, check_column_value};
 use rumordb_types::{SqlResult, Value};
@@ -57,11 +57,14 @@ impl BinaryDecoder {
                 .ok_or_else(|| build_format_error("COPY file signature not recognized"))?;
             self.has_read_header = true;
         }
+        let growth = ParsingGrowth::default();
         while self.has_read_header
             && !rest.starts_with(TRAILER)
             && let Some(fields) = split_row(&mut rest)
         {
-            rows.push(self.decode_row(&fields)?);
+            let row = self.decode_row(&fields)?;
+            growth.add_values(&row, fields.iter().flatten().map(|field| field.len()).sum())?;
+            rows.push(row);
             self.row_count += 1;
         }
         check_pending_size("row", rest.len(), MAX_MESSAGE_BYTES)?;

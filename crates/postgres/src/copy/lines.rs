@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use rumordb_sql::{TimeZone, parse_text_in_zone, read_escape};
+use rumordb_sql::{ParsingGrowth, TimeZone, parse_text_in_zone, read_escape};
 use rumordb_statement::limits::MAX_MESSAGE_BYTES;
 use rumordb_statement::{
     ColumnMapping, CopyDecoder, CopyFormat, Encoding, Force, Row, add_location, check_column_value,
@@ -92,7 +92,7 @@ impl LineDecoder {
         is_unterminated: bool,
         rows: &mut Vec<Row>,
     ) -> SqlResult<usize> {
-        let (mut rest, mut buffer) = (data, Vec::new());
+        let (mut rest, mut buffer, growth) = (data, Vec::new(), ParsingGrowth::default());
         while !self.has_ended {
             let Some(end) = self.find_record_end(rest) else {
                 check_pending_size("line", rest.len(), MAX_MESSAGE_BYTES)?;
@@ -109,7 +109,9 @@ impl LineDecoder {
                 self.check_header(record, &mut buffer)?;
             }
             if !std::mem::take(&mut self.format.has_header) && !self.has_ended {
-                rows.push(self.decode_record(record, &mut buffer)?);
+                let row = self.decode_record(record, &mut buffer)?;
+                growth.add_values(&row, record.len())?;
+                rows.push(row);
             }
             rest = &rest[end + 1..];
             self.line_number += 1;

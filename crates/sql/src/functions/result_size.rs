@@ -20,10 +20,11 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use itertools::Itertools;
-use rumordb_types::{SqlError, SqlResult, SqlState};
+use rumordb_types::provenance::measure_heap_size;
+use rumordb_types::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 use crate::cancellation::{check_cancellation, run_cancellable_loop};
-use crate::wrap_error;
+use crate::{TimeZone, parse_text_in_zone, wrap_error};
 
 /// The bytes of variable-length values that a batch may have without a reservation or a check.
 pub const MAX_UNRESERVED_SIZE: usize = 1 << 20;
@@ -148,6 +149,24 @@ impl ResultSize {
             check_allocation(self.0.get())?;
         }
         Ok(())
+    }
+}
+
+/// The bytes by which parsed values exceed their input, as a `jsonb` with the number `1e999` does.
+#[derive(Default)]
+pub struct ParsingGrowth(ResultSize);
+
+impl ParsingGrowth {
+    /// Counts `values`, whose input had `input_size` bytes. Fails with SQLSTATE 53200 if the process has no room.
+    pub fn add_values(&self, values: &[Value], input_size: usize) -> SqlResult<()> {
+        let size: usize = values.iter().map(measure_heap_size).sum();
+        self.0.add_bytes(size.saturating_sub(input_size))
+    }
+
+    /// Calls [`parse_text_in_zone`], and counts the result.
+    pub(crate) fn parse_text(&self, column_type: ColumnType, text: &str, zone: TimeZone) -> SqlResult<Value> {
+        let value = parse_text_in_zone(column_type, text, zone)?;
+        self.add_values(std::slice::from_ref(&value), text.len()).map(|()| value)
     }
 }
 

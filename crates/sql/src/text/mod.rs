@@ -50,8 +50,9 @@ pub fn parse_text_in_zone(column_type: ColumnType, text: &str, zone: TimeZone) -
         }
         ColumnType::Json | ColumnType::Jsonb => return parse_json(column_type, text),
         ColumnType::Array(element) => {
+            let growth = crate::ParsingGrowth::default();
             let parse_element =
-                |text: &String| parse_text_in_zone(element.to_column_type(), text, zone);
+                |text: &String| growth.parse_text(element.to_column_type(), text, zone);
             let elements = array::parse_elements(text)?;
             let values =
                 elements.iter().map(|text| text.as_ref().map_or(Ok(Value::Null), parse_element));
