@@ -53,8 +53,8 @@ pub use functions::ranges::{
     build_key_sample, build_logarithmic_bucket, build_range_bounds, build_range_index,
 };
 pub use functions::result_size::{
-    MAX_UNRESERVED_SIZE, ParsingGrowth, PendingAllocation, RowSlice, check_allocation, check_parsing_allocation,
-    compute_in_slices, set_free_size_source, split_by_size,
+    MAX_UNRESERVED_SIZE, ParsingGrowth, PendingAllocation, RowSlice, check_allocation,
+    check_parsing_allocation, compute_in_slices, set_free_size_source, split_by_size,
 };
 pub use functions::sum::build_sum;
 pub use functions::truncation::build_date_trunc;

@@ -32,6 +32,13 @@ pub struct Savepoint {
     written_schemas: Vec<Arc<TableSchema>>,
 }
 
+impl Savepoint {
+    /// Returns the bytes that it has allocated.
+    pub fn measure_heap_size(&self) -> usize {
+        size_of_val(&self.written_schemas[..])
+    }
+}
+
 /// A transaction between its last statement and the result of its commit.
 pub struct PendingCommit {
     /// Its writes, in which the caller completes any DDL.

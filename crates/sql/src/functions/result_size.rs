@@ -164,7 +164,12 @@ impl ParsingGrowth {
     }
 
     /// Calls [`parse_text_in_zone`], and counts the result.
-    pub(crate) fn parse_text(&self, column_type: ColumnType, text: &str, zone: TimeZone) -> SqlResult<Value> {
+    pub(crate) fn parse_text(
+        &self,
+        column_type: ColumnType,
+        text: &str,
+        zone: TimeZone,
+    ) -> SqlResult<Value> {
         let value = parse_text_in_zone(column_type, text, zone)?;
         self.add_values(std::slice::from_ref(&value), text.len()).map(|()| value)
     }

@@ -124,6 +124,14 @@ impl Settings {
         Self { values: BTreeMap::from([(SESSION_AUTHORIZATION, user)]), assumed_role: None }
     }
 
+    /// Returns the approximate size in memory.
+    pub(super) fn measure_size(&self) -> usize {
+        /// An entry of the map, whose nodes can be half empty.
+        const ENTRY_BYTES: usize = 2 * size_of::<(&str, String)>();
+        size_of::<Self>()
+            + self.values.values().map(|value| ENTRY_BYTES + value.len()).sum::<usize>()
+    }
+
     /// Returns the value of `current_user`.
     pub(crate) fn get_current_user(&self) -> &str {
         self.values

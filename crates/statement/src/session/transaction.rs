@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, SubsecRound, Utc};
 use rumordb_catalog::{CATALOG_TABLE_ID, Catalog, CatalogTable, Privilege};
 use rumordb_replication::service::convert_join_error;
-use rumordb_transaction::Savepoint;
+use rumordb_transaction::{Reservation, Savepoint};
 use rumordb_types::{
     Clock, CommitId, Mutation, MutationBody, SqlError, SqlResult, SqlState, SystemClock, TableId,
     VersionVector,
@@ -70,7 +70,9 @@ pub(super) struct TransactionScope {
     pub staged_generations: Vec<StagedGeneration>,
     /// The records of its DDL, each with the index of its first mutation.
     pub audit_records: Vec<(usize, AuditRecord)>,
-    savepoints: Vec<(String, Arc<SessionSavepoint>)>,
+    /// Each with its name, and with the bytes of it and all earlier ones.
+    savepoints: Vec<(String, Arc<SessionSavepoint>, usize)>,
+    savepoint_reservation: Reservation,
 }
 
 /// Whether a session is in a transaction block.
@@ -93,6 +95,25 @@ pub(super) struct SessionSavepoint {
     dropped_names: Vec<String>,
     created_schemas: Vec<String>,
     settings: ScopedSettings,
+}
+
+impl SessionSavepoint {
+    /// Returns the approximate size in memory, without what it shares with `previous`.
+    fn measure_size(&self, previous: Option<&Self>) -> usize {
+        let names = self.dropped_names.iter().chain(&self.created_schemas);
+        let measure_settings = |get_settings: fn(&ScopedSettings) -> &Arc<Settings>| {
+            let settings = get_settings(&self.settings);
+            let is_shared =
+                previous.is_some_and(|other| Arc::ptr_eq(get_settings(&other.settings), settings));
+            if is_shared { 0 } else { settings.measure_size() }
+        };
+        size_of::<Self>()
+            + self.state.measure_heap_size()
+            + size_of_val(&self.tables_to_drop[..])
+            + names.map(|name| size_of::<String>() + name.len()).sum::<usize>()
+            + measure_settings(|settings| &settings.current)
+            + measure_settings(|settings| &settings.on_commit)
+    }
 }
 
 /// The settings now, and after either end of the transaction.
@@ -167,7 +188,7 @@ impl Session {
                 if self.get_settings().is_read_only() != was_read_only {
                     Arc::make_mut(&mut self.settings.current).keep_access_mode(was_read_only);
                 }
-                self.scope.savepoints.truncate(index);
+                self.truncate_savepoints(index);
                 self.cursors.release_savepoint(index);
                 Ok("RELEASE")
             }
@@ -403,8 +424,29 @@ impl Session {
     fn add_savepoint(&mut self, name: String) -> SqlResult<()> {
         self.check_transaction_is_usable()?;
         self.check_transaction_block_is_open("savepoints")?;
-        self.scope.savepoints.push((name, self.create_savepoint().into()));
+        /// The entry in a list that can be half empty, and the overhead of the allocations.
+        const ENTRY_BYTES: usize = 128;
+        let (savepoint, previous) = (self.create_savepoint(), self.scope.savepoints.last());
+        let byte_count = previous.map_or(0, |(.., byte_count)| *byte_count)
+            + ENTRY_BYTES
+            + name.len()
+            + savepoint.measure_size(previous.map(|(_, previous, _)| &**previous));
+        let result = self.scope.savepoint_reservation.resize_buffer(&self.node, byte_count);
+        result
+            .map_err(|error| error.with_hint("Release savepoints, or raise memory_limit_mib."))?;
+        self.scope.savepoints.push((name, savepoint.into(), byte_count));
         Ok(())
+    }
+
+    fn truncate_savepoints(&mut self, savepoint_count: usize) {
+        let TransactionScope { savepoints, savepoint_reservation, .. } = &mut self.scope;
+        savepoints.truncate(savepoint_count);
+        if savepoints.capacity() > 4 * savepoint_count {
+            savepoints.shrink_to(2 * savepoint_count);
+        }
+        let byte_count = savepoints.last().map_or(0, |(.., byte_count)| *byte_count);
+        // A smaller size cannot fail.
+        let _ = savepoint_reservation.resize_buffer(&self.node, byte_count);
     }
 
     pub(super) fn create_savepoint(&self) -> SessionSavepoint {
@@ -420,7 +462,7 @@ impl Session {
 
     fn roll_back_to_savepoint(&mut self, name: &str) -> SqlResult<()> {
         let index = self.find_savepoint(name)?;
-        self.scope.savepoints.truncate(index + 1);
+        self.truncate_savepoints(index + 1);
         self.cursors.roll_back_to_savepoint(index);
         self.restore_savepoint(&self.scope.savepoints[index].1.clone());
         self.scope.block = BlockState::Open;
@@ -445,7 +487,7 @@ impl Session {
 
     fn find_savepoint(&self, name: &str) -> SqlResult<usize> {
         self.check_transaction_block_is_open("savepoints")?;
-        self.scope.savepoints.iter().rposition(|(other, _)| other == name).ok_or_else(|| {
+        self.scope.savepoints.iter().rposition(|(other, ..)| other == name).ok_or_else(|| {
             let message = format!("savepoint \"{name}\" does not exist");
             SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
         })
