@@ -47,7 +47,7 @@ pub(crate) fn count_rows(replica: &Replica) -> SqlResult<u64> {
             && table.discarded.is_none()
     });
     let tables = tables.map(|(_, table)| replica.add_expiries(table, &replica.vector));
-    tables.map(|table| Ok(build_snapshot(&table, &replica.vector)?.count_rows())).sum()
+    tables.map(|table| Ok(build_snapshot(&table, &replica.vector, None)?.count_rows())).sum()
 }
 
 pub(crate) fn summarize_replica(replica: &Replica) -> SqlResult<ReplicaSummary> {

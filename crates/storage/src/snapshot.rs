@@ -63,22 +63,8 @@ impl TableSnapshot {
     }
 }
 
-impl Storage {
-    /// Does what [`build_snapshot`] does, but the computed rows spill to the disk if they are many.
-    pub(crate) fn build_snapshot(
-        &self,
-        table: &Table,
-        cut: &VersionVector,
-    ) -> SqlResult<TableSnapshot> {
-        build_snapshot_from_nearest_version(table, cut, Some(self))
-    }
-}
-
-pub(crate) fn build_snapshot(table: &Table, cut: &VersionVector) -> SqlResult<TableSnapshot> {
-    build_snapshot_from_nearest_version(table, cut, None)
-}
-
-fn build_snapshot_from_nearest_version(
+/// With `storage`, the computed rows spill to its disk if they are many.
+pub(crate) fn build_snapshot(
     table: &Table,
     cut: &VersionVector,
     storage: Option<&Storage>,

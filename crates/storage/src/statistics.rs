@@ -8,6 +8,7 @@ use rumordb_types::{PartitionId, SqlResult, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::Table;
+use crate::snapshot::build_snapshot;
 use crate::storage::Storage;
 use crate::stored_segment::SegmentKind;
 
@@ -69,8 +70,11 @@ impl Storage {
     pub fn measure_tables(&self, partition: PartitionId) -> SqlResult<Vec<(TableId, TableSize)>> {
         let replica = self.get_replica(partition)?;
         let measure_table = |(&id, table): (&TableId, &Arc<Table>)| {
-            let snapshot = self
-                .build_snapshot(&replica.add_expiries(table, &replica.vector), &replica.vector)?;
+            let snapshot = build_snapshot(
+                &replica.add_expiries(table, &replica.vector),
+                &replica.vector,
+                Some(self),
+            )?;
             let byte_count = table.segments.iter().map(|segment| segment.get_byte_count()).sum();
             Ok((id, TableSize { row_count: snapshot.count_rows(), byte_count }))
         };

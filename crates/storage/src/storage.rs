@@ -291,7 +291,7 @@ impl Storage {
         let table = replica.find_readable_table(schema.id, cut)?;
         table.map_or_else(
             || Ok(TableSnapshot::default()),
-            |table| build_snapshot(&table, cut)?.add_missing_columns(schema),
+            |table| build_snapshot(&table, cut, Some(self))?.add_missing_columns(schema),
         )
     }
 

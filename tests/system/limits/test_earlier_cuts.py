@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from support.cluster import fetch_value
 from support.resources import assert_memory_is_within_limit
 
@@ -42,7 +41,6 @@ def check_read_at_old_cut(start_cluster, delay_seconds):
     assert_memory_is_within_limit(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="all changed rows are held in memory")
 def test_read_at_old_cut_stays_within_memory_limit(start_cluster):
     check_read_at_old_cut(start_cluster, delay_seconds=70)
 
