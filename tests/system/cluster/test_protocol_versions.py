@@ -21,6 +21,7 @@ SERIALIZED_TYPE = re.compile(
     re.MULTILINE,
 )
 CONSTANT = re.compile(r"const (\w+): (?:ServiceId|Service<\w+>) =\s+(.*);")
+SKIPPED_FIELD = re.compile(r"#\[serde\(skip\)\]\n +(?:pub\S* )?\w+: .*,$", re.MULTILINE)
 IGNORED_TEXT = re.compile(r"//.*|#\[(?!serde).*\]|\bpub\b(\([^)]*\))?|\b\w+: |\s")
 # These are only ever JSON, whose readers skip an unknown field and fill one that has a default.
 JSON_TYPES = {"CatalogDump", "PublicationEntry", "TableDump"}
@@ -47,12 +48,13 @@ def find_protocol_version(sources):
 
 
 def collect_definitions(sources):
-    """Map (crate, name) to its definitions, without the comments and field names."""
+    """Map (crate, name) to its definitions, without the comments, skipped fields and field names."""
     definitions = {}
     for path, text in sources.items():
         types = [(name, body) for body, name in SERIALIZED_TYPE.findall(text)]
         for name, body in types + CONSTANT.findall(text):
-            definition = re.sub(r",(?=[})])", "", IGNORED_TEXT.sub("", body))
+            encoded_text = IGNORED_TEXT.sub("", SKIPPED_FIELD.sub("", body))
+            definition = re.sub(r",(?=[})])", "", encoded_text)
             definitions.setdefault((path.split("/")[1], name), []).append(definition)
     return definitions
 
@@ -110,8 +112,17 @@ def test_changed_record_of_the_dimension_cache_needs_another_format_version():
         ("}\n\n/// The heartbeats of", "    Leave,\n}\n\n/// The heartbeats of", 1),
         ("    Probe {\n", "    Leave,\n    Probe {\n", 2),
         ("    Probe {\n", "    Probe {\n        is_urgent: bool,\n", 2),
+        ("    Probe {\n", "    Probe {\n        #[serde(skip)]\n        is_urgent: bool,\n", 0),
+        ("    Probe {\n", "    Probe {\n        #[serde(skip)]\n", 2),
     ],
-    ids=["renamed_field", "appended_variant", "inserted_variant", "added_field"],
+    ids=[
+        "renamed_field",
+        "appended_variant",
+        "inserted_variant",
+        "added_field",
+        "added_skipped_field",
+        "newly_skipped_field",
+    ],
 )
 def test_changed_packet_needs_a_higher_version(old_text, new_text, required_increase):
     released_sources = read_current_sources()

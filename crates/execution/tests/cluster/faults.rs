@@ -150,7 +150,11 @@ async fn run_with_loss(fixture: &mut Fixture, stage: Stage) -> SqlResult<Vec<Rec
 async fn dead_coordinator_frees_the_other_nodes() {
     let mut fixture = Fixture::start(3, 80_000).await;
     fixture.gates.iter().for_each(|gate| gate.set_closed(true));
-    let stream = fixture.start_query(build_random_shuffle(&fixture)).unwrap();
+    // With a choice of replicas, the scheduler may give a slow node no task of the second stage.
+    let mut read_plan = fixture.build_read_plan();
+    read_plan.replicas =
+        (0..3).cycle().take(read_plan.replicas.len()).map(|node| vec![NodeId(node)]).collect();
+    let stream = fixture.start_query_with_plan(build_random_shuffle(&fixture), read_plan).unwrap();
     wait_until(|| fixture.gates.iter().all(|gate| gate.has_arrival())).await;
     assert!(fixture.executors[1].get_memory_pool().reserved() > 0);
     fixture.cluster.stop_node(0).await;

@@ -141,13 +141,21 @@ impl Fixture {
     }
 
     /// Starts `stages` at node 0, followed by a stage that reads the last of them.
-    pub fn start_query(&self, mut stages: Vec<Stage>) -> SqlResult<ResultStream> {
+    pub fn start_query(&self, stages: Vec<Stage>) -> SqlResult<ResultStream> {
+        self.start_query_with_plan(stages, self.build_read_plan())
+    }
+
+    pub fn start_query_with_plan(
+        &self,
+        mut stages: Vec<Stage>,
+        read_plan: ReadPlan,
+    ) -> SqlResult<ResultStream> {
         stages.push(build_stage(
             build_reader(&stages, stages.len() - 1, 1),
             Placement::Coordinator,
             Routing::Gather,
         ));
-        self.executors[0].execute(StageGraph { stages }, self.build_read_plan())
+        self.executors[0].execute(StageGraph { stages }, read_plan)
     }
 
     /// Returns the sorted rows of [`Self::start_query`].
