@@ -23,3 +23,8 @@ Such a commit stores two more bytes for each node.
 ## Tests
 
 `test_resent_insert_does_not_silently_undo_a_later_delete`.
+
+## The test's control
+
+The control paused the node, and failed once on a busy machine: the row was present, and no conflict was listed. A paused node reads the `INSERT` from its socket only when it resumes, so it can receive the deletion first.
+The unacknowledged `INSERT` then starts after the deletion, and no server can tell it from a new one. That cause is read from the test, and the failure did not repeat. The control now cuts the node off, so the `INSERT` always starts first. Its assertion is unchanged.

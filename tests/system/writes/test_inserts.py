@@ -2,10 +2,11 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 from support.clocks import CLOCK_OFFSETS, restart_with_clock_offset
-from support.cluster import fetch_rows, pause_node, wait_until
+from support.cluster import fetch_rows, wait_until
 from support.conflicts import count_conflicts_by_kind, fetch_conflicts
 from support.connections import (
     connect_separate_client,
@@ -45,12 +46,19 @@ def test_resent_insert_of_an_identical_row_adds_no_conflict(start_cluster, old_k
     assert counts[1] == counts[0]
 
 
+@contextmanager
+def cut_off_first_node(cluster):
+    cluster.partition_nodes(0)
+    yield
+    cluster.heal_partition()
+
+
 @needs_loop_devices
 @pytest.mark.parametrize("is_disk_hung", [True, False], ids=["hung_disk", "control"])
 def test_resent_insert_does_not_silently_undo_a_later_delete(
     start_cluster, mount_disk, is_disk_hung
 ):
-    """An INSERT gets no response at n0, is resent to n1, and its row is deleted. The control pauses n0 instead."""
+    """An INSERT gets no response at n0, is resent to n1, and its row is deleted. The control cuts n0 off instead."""
     cluster = start_cluster()
     directory = mount_disk(cluster, 0)
     cluster.run_statements(CREATE_SALES_WITH_NOTES)
@@ -58,7 +66,7 @@ def test_resent_insert_does_not_silently_undo_a_later_delete(
     time.sleep(3)  # No node is reconciling after the restart.
     with (
         ThreadPoolExecutor() as pool,
-        freeze_disk(directory) if is_disk_hung else pause_node(cluster, 0),
+        freeze_disk(directory) if is_disk_hung else cut_off_first_node(cluster),
     ):
         for key, connection in enumerate([other_writer, writer]):
             pool.submit(connection.execute, f"INSERT INTO sales VALUES ({key}, 'tea')")
