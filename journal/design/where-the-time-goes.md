@@ -126,7 +126,7 @@ There were two stages. **Neither cause is established, and I do not know whether
 
 The next steps are to age the labels on a local cluster of 39 or more nodes and count the calls, to build the slopes before the analysts need them, and to run both builds on 300 machines with both kinds of price change.
 
-### What stands in the way now
+### What stood in the way after the third run
 
 - **The collapse above.** No warm latency under writes was measured at this size.
 - **The first execution is at 30 times its limit.** Its tail is 58% of its time, and is the host's slowest machines. A repeated task on a cold standby cannot overtake them.
@@ -137,3 +137,37 @@ The next steps are to age the labels on a local cluster of 39 or more nodes and 
 
 The collapse grew with the square of the node count, and its fixes were found in the simulator and on local processes. Thirty machines did not collapse before them, so only the full size can show whether they suffice.
 This run repeats the third with the same workload, and asks whether the joins now succeed under writes, whether an overload ends with its cause, and whether the answers are exact.
+
+Commit a042a5a4 ran once, for 340 core-hours. The host took 4 to 7% of the machines' time, against 12 to 18% in the third run, so **the faster first execution is no gain of the code.**
+The CPU shares of the load and of the first execution are those up to the 90%.
+
+| phase | limit | half | 90% | last | computing | sending | other | stolen | disk | idle | why the last were last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| generating and loading | 190 s | 485 s | 542 s | 752 s | 22% | 10% | 30% | 7% | 1% | 30% | Slower machines: one of the last two took 220 s instead of 56 s to generate its file. |
+| first execution | 0.9 s | 7.1 s | 7.7 s | 15.1 s | 41% | 3% | 12% | 6% | 1% | 38% | The last task was repeated only after 11 s. |
+| repeated under writes, warm: median of six | 0.03 s | 0.075 s | 0.09 s | 0.18 s | 12% | 7% | 12% | 6% | 1% | 63% | Other machines each time. Three ended with a repeated task. The median task ran for 5 to 13 ms. |
+
+| stream of main queries, under writes | queries | median | p99 | maximum | computing | sending | other | stolen | idle |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 1.5 a second, the first minute | 90 | 5.4 s | | 56 s | 50% | 7% | 14% | 5% | 23% |
+| the second minute | 90 | 0.28 s | | 6.9 s | | | | | |
+| the next 90 s | 135 | 0.24 s | 0.70 s | 1.3 s | 12% | 7% | 12% | 6% | 63% |
+| 5 a second | 150 | 0.26 s | 0.95 s | 1.0 s | | | | | |
+| 30 a second | 750 | 0.30 s | 1.28 s | 1.5 s | 17% | 8% | 13% | 6% | 56% |
+| 3 a second: one node killed; paused; slow | 75 each | 0.26; 0.18; 0.19 s | | 1.2; 1.4; 0.9 s | | | | | |
+| 300 a second for 12 s | 3,600 | 0.83 s | 2.63 s | 12.9 s | 20% | 11% | 14% | 5% | 50% |
+| 3 a second, a region cut off for 43 s | 135 | 0.16 s | 24 s | 27 s | 9% | 7% | 10% | 4% | 70% |
+| from its heal on | 210 | **179 failed** | | | 17% | 34% | 32% | 15% | 2% |
+
+So the collapse under writes is gone, and the warm median is at eight times its limit. Commits had a median of 37 ms and a p99 of 189 ms before the faults, and were visible after a median of 1.6 s.
+
+### What failed in the fourth run
+
+- **The heal started a second collapse.** Each node had about 100 running queries, the histories answered nothing, and each node asked the owners 60 times a second. The lag grew by a second each second although no commit was missing,
+  and a fifth of that run's writes were never sent. Two minutes after the last client had gone, a node still sent 5 to 9 MB/s of queries' messages and 3 to 23 MB/s of control messages, and a query timed out. An `ADD COLUMN` ran 45 s after the heal, when the collapse had begun.
+- **The first minute of price changes is slow.** The first queries ended together after 15 s. A few later ones waited for 20 to 56 s and ended together too, while equal ones beside them took under 2 s.
+- **Six queries in the cut-off region waited for 15 to 27 s,** and ended at one moment.
+- **Two idle queries spent 5,005 ms in messages and queues** after a repeated task, which looks like a timer.
+- **The commits of n4 fell behind** throughout the first 265 s, by up to 34 s, although its log reported only one slow write. The cause is unknown.
+- My guess from the third run was wrong for that run: its requests at the owners had stopped growing, and its load was 12,000 to 18,000 control messages a second at each node. I had not compared the counters that I had fetched.
+- The dashboard mix, 1,000 queries a second and a restart of all nodes did not run, because the cluster had collapsed.

@@ -12,6 +12,7 @@ These entries cover DDL beside other sessions, renames, reloads and privileges.
 - [ALTER TABLE leaves the wrong default of a replaced column](default-of-a-replaced-column.md)
 - [A transaction combined new definitions with old rows](definitions-newer-than-cut.md)
 - [A `DELETE` from a staging table emptied the published one](deletion-from-a-published-table.md)
+- [A division showed the numbers of the rows that a view hides](division-passed-the-barrier-of-a-view.md)
 - [Two loads with random keys added up without a conflict](doubled-load-with-random-keys.md)
 - [Two first loads with `DEFAULT now()` in the key add up without a conflict](doubled-load-with-time-keys.md)
 - [A reload script without a transaction doubled its rows](doubled-reload-script.md)

@@ -5,6 +5,7 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [An absent policy overrides the later policy of an older node](absent-policy-overrides-a-later-one.md)
 - [Commands waited for a drain that could not proceed](blocked-drain.md)
 - [A session that alternated between regions froze visibility after a heal](chain-across-a-partition.md)
+- [An overloaded cluster stayed saturated after its clients had stopped](collapse-under-writes.md)
 - [Commits waited for over 30 s behind a slow uplink](commits-wait-behind-a-slow-uplink.md)
 - [A dead node with old certificates acknowledged writes](dead-node-after-a-rotation.md)
 - [Open: a deleted conflict returns after an upgrade](deleted-conflict-returns-after-an-upgrade.md)
@@ -28,6 +29,7 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [One node ran on two machines](node-in-two-processes.md)
 - [A node that returned into a region cut failed the queries of its region](node-returns-into-a-region-cut.md)
 - [Older nodes refused every token of an upgraded node (open)](old-roles-in-a-token.md)
+- [Nodes on empty disks with an outdated `node.toml` answered like a new cluster](outdated-nodes-form-a-new-cluster.md)
 - [A session conflicts with its own writes during an upgrade](own-writes-conflict-during-an-upgrade.md)
 - [A start right after SIGKILL found its ports in use](ports-of-a-killed-process.md)
 - [A load that a rename publishes during an outage counts as late](published-load-counts-as-late.md)
@@ -82,4 +84,4 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [A repeated query waited 30 s for a delegate that received only small packets](delegate-that-receives-only-probes.md)
 - [A node on a new disk used the conflict rules of the previous release](new-disk-uses-earlier-rules.md)
 - [A node of the previous release joined an upgraded cluster, and conflicts disappeared](previous-release-joins-after-an-upgrade.md)
-- [Open: two nodes with an outdated layout complete an upgrade early](two-outdated-nodes-complete-an-upgrade.md)
+- [Two nodes with an outdated layout completed an upgrade early](two-outdated-nodes-complete-an-upgrade.md)

@@ -11,6 +11,7 @@ These entries cover wrong or refused query results.
 - [An IN list took a correlated subquery for a constant](correlated-subquery-in-a-list.md)
 - [A correlated WITH query with two references reads unnest by value](correlated-with-sorted-by-value.md)
 - [Lists in source order fail with 53200, or take up to 90 times as long](cost-of-source-order.md)
+- [`DECLARE CURSOR` failed in a query string of several statements](cursor-in-a-query-string.md)
 - [`FROM name *` was a syntax error](descendant-marker.md)
 - [`DISTINCT` counted equal intervals twice](distinct-intervals.md)
 - [A LIMIT does not end a recursion with random() below two references](endless-volatile-recursion.md)
@@ -49,6 +50,7 @@ These entries cover wrong or refused query results.
 - [A top-N query above another window returned wrong rows](rank-filter-order.md)
 - [A REAL result was one unit off in ties](real-double-rounding.md)
 - [Subqueries in recursive terms, and guards with subqueries](recursive-terms-and-guard-subqueries.md)
+- [A view evaluated the literal `'now'` at each read](relative-literal-in-a-definition.md)
 - [Rare queries fail, or lack PostgreSQL's error (open)](remaining-query-differences.md)
 - [GROUP BY cannot repeat a select item that has a subquery](repeated-group-subquery.md)
 - [An ISO 8601 interval cannot repeat a unit](repeated-unit-of-an-iso-interval.md)
@@ -68,6 +70,7 @@ These entries cover wrong or refused query results.
 - [A string in a list of timestamps matches a `DATE` key without its time](string-in-a-key-list-of-timestamps.md)
 - [A correlated subquery runs on rows that `WHERE` removes](subquery-domain-ignores-where.md)
 - [A subquery in the aggregate of a subquery fails or has the wrong level](subquery-in-correlated-aggregate.md)
+- [A subquery with a lateral join counted as correlated](subquery-with-a-lateral-join-counted-as-correlated.md)
 - [Valid view options and DROP OWNED were syntax errors](syntax-errors-of-view-options.md)
 - [References to a correlated WITH query choose different ties](ties-in-correlated-with-query.md)
 - [Some timestamps were read in the wrong time zone](timestamp-input-zone.md)

@@ -9,14 +9,17 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [The copies of late rows exceed the reserve of a full disk](copies-of-late-rows-exceed-the-reserve.md)
 - [One damaged log frame lost all later commits of a cut-off node](damaged-frame-voids-its-successors.md)
 - [A damaged `identity.json` stopped a node](damaged-identity.md)
-- [A node with a hung disk cannot follow DDL](ddl-beside-a-hung-disk.md)
+- [A node with a hung disk could not follow DDL](ddl-beside-a-hung-disk.md)
+- [Deleted index files stayed open](deleted-index-files-stayed-open.md)
 - [Deleted keys stay, and a losing insert outlives the winner (not fixed)](deleted-keys-stay.md)
 - [New rows vanish after a former retention column is dropped](dropped-retention-column.md)
 - [An erasure beside a rename lost rows silently](erasure-beside-a-rename.md)
 - [An erasure lists a row that never existed](erasure-lists-the-values-of-an-upsert.md)
 - [An erased text stayed in the dimension cache, and entered new views](erased-texts-in-caches.md)
+- [A VACUUM lists the lost update of an expired row again](expired-conflict-returns-with-vacuum.md)
 - [An expiry with a new bound and an old cut](expiry-at-an-old-cut.md)
 - [A failed transaction kept dropped rows on disk](failed-transaction-keeps-rows.md)
+- [No fix: a forced purge loses the rows that a cut-off node has published by a rename](forced-purge-beside-a-rename.md)
 - [One full disk stops all expiry](full-disk-stops-expiry.md)
 - [One hung disk blocked `wait_until_visible` at every node](hung-disk-blocks-visibility-wait.md)
 - [One hung disk stalled queries for 120 s](hung-disk-stalls-reads.md)
@@ -25,6 +28,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [An insert over an irreparable row hides its node's later writes](insert-over-an-irreparable-row.md)
 - [An insert yields to an expired row](insert-yields-to-expired-row.md)
 - [An upsert at a cut-off node replaces an expired row without a conflict (partly fixed)](late-upsert-has-no-conflict.md)
+- [The maintenance saved an erased value again](maintenance-saved-an-erased-literal.md)
 - [The order of the keys in `lost_values` depends on the replica](order-of-lost-values.md)
 - [A pause of 5 s failed an open transaction](paused-transaction-loses-its-cut.md)
 - [The policy of one of two equal creations expired the rows of the other](policy-of-a-concurrent-create-table.md)
@@ -35,10 +39,12 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [A node with a hung disk could not scan a replicated table](replicated-table-on-a-hung-disk.md)
 - [Replication filled a disk, which then no statement could free](replication-fills-disk.md)
 - [The reused key of an expired row](reused-expired-key.md)
+- [The test of saved aggregates failed now and then](saved-aggregates-test-failed-now-and-then.md)
 - [A shorter retention policy beats a concurrent longer one](shorter-policy-wins.md)
 - [One failed disk made system.replicas fail at all nodes](system-replicas-with-a-failed-disk.md)
 - [An open transaction lost a dropped table after a minute](transaction-loses-a-dropped-table.md)
 - [A wrong manifest gives a key two current rows](two-current-rows-in-a-manifest.md)
+- [An erasure kept a conflict whose write a later deletion had seen](unseen-write-kept-after-a-void-read.md)
 - [`VACUUM` leaves the deleted values of a discarded table in the logs](vacuum-after-a-discarded-table.md)
 - [VACUUM does not return after many dropped tables](vacuum-after-many-dropped-tables.md)
 - [VACUUM does not return beside frequent expiries](vacuum-beside-frequent-expiries.md)
@@ -49,6 +55,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [VACUUM lists the values of a resent and deleted row](vacuum-lists-a-resent-insert.md)
 - [`VACUUM` never returns](vacuum-never-returns.md)
 - [`VACUUM` omits deletions without a warning](vacuum-omits-deletions.md)
+- [VACUUM returned while a dropped temporary table was on disk](vacuum-omits-temporary-tables.md)
 - [A `VACUUM` returns a row of a reused key after an expiry](vacuum-returns-a-row-of-a-reused-key.md)
 - [The timeouts of a `VACUUM` add up to over 30 s](vacuum-timeouts-add-up.md)
 - [`blocks_purge` omitted the node that had blocked a `VACUUM`](blocked-vacuum-named-no-node.md)
@@ -66,4 +73,4 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [An erasure destroyed a lost assignment that increments had followed](erased-assignment-before-increments.md)
 - [VACUUM fills a small disk while another table has expired rows](vacuum-needs-space-of-another-table.md)
 - [VACUUM returned with a warning on a saturated core](vacuum-on-a-saturated-core.md)
-- [Open: a repeated join waits for a hung disk](slope-file-on-a-hung-disk.md)
+- [A repeated join waited for a hung disk](slope-file-on-a-hung-disk.md)

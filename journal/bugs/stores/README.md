@@ -18,9 +18,12 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A filter changes its meaning with the gateway's functions, columns and time zone](filter-is-bound-at-each-use.md)
 - [A gateway that had missed DDL wrote a later sale into the former table](gateway-that-missed-ddl.md)
 - [A batch that a stalled link delivered late applied again](late-batch-applies-again.md)
+- [An ordinary role's late commit took a published name](late-commit-takes-a-published-name.md)
 - [An offline store failed all queries after an edit of wide rows](local-commit-exceeds-its-limit.md)
+- [A lost update across two transactions of a till was not listed](lost-update-at-a-till.md)
 - [An ordinary role can own the schema of the stores](ordinary-role-owns-the-store-schema.md)
 - [A publication loses its table after a swap, a compatibility view or a restore](publication-loses-its-table.md)
+- [A rename returned a publication to a long-archived table](rename-after-a-replacement.md)
 - [The SQL of a rejected transaction replaced a row](repeated-rejection-replaces-a-row.md)
 - [A restored cluster does not tell which sales it lacks](restored-cluster-hides-its-gap.md)
 - [After a restore, an offline store's value lands in the wrong column](restored-columns-match-by-name.md)
@@ -42,18 +45,18 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A cut-off gateway takes no sale without a replica of the store's receipts](cut-off-gateway-without-receipts.md)
 - [A damaged log of the local copy hid edits, or kept a store from starting](damaged-logs-of-the-local-copy.md)
 - [A till's edit failed with 40001 while the local copy was reloaded](edit-that-spans-a-reload.md)
-- [A restored cluster lists no gap for a store whose disk was replaced](gap-behind-a-former-outbox.md)
+- [A restored cluster listed no gap for a store whose disk was replaced](gap-behind-a-former-outbox.md)
 - [The lost end of the last outbox file was not reported](lost-end-of-the-outbox.md)
 - [A store's later sale can be visible before an earlier one after the loss of a disk](order-after-an-old-disk.md)
 - [An ordinary role's table can replace a renamed published table](ordinary-role-takes-a-published-name.md)
 - [A gateway of the previous release rejected the sales of a renamed table](published-name-during-an-upgrade.md)
 - [An unrelated table became published through an intermediate name](reuse-of-an-intermediate-name.md)
 - [A row stayed in a local copy after its short time range](short-time-range-in-a-filter.md)
-- [An update of over 1,024 owners can reach another store's concurrent row](update-with-many-owners.md)
+- [An update of over 1,024 owners reached another store's concurrent row](update-with-many-owners.md)
 - [A zeroed last file of the outbox lost its sales without a report](zeroed-last-outbox-file.md)
 - [Any role could replace a renamed published table](any-role-takes-a-published-name.md)
 - [A concurrent `CREATE TABLE` became the successor of a published table](concurrent-creation-became-a-successor.md)
 - [The sales in a deleted last outbox file were lost without a rejection](missing-last-outbox-file.md)
 - [A scratch table kept a publication after it gave up the published name](scratch-table-kept-a-published-name.md)
 - [An intermediate state of a commit chose the successor of a published table](successor-chosen-within-a-commit.md)
-- [Open: equal inserts after a read count once at stores](equal-inserts-of-stores-count-once.md)
+- [Equal inserts after a read counted once at stores](equal-inserts-of-stores-count-once.md)

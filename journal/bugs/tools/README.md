@@ -19,6 +19,7 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [COPY stored other rows than PostgreSQL](copy-end-marker.md)
 - [A file without a header was split at the wrong delimiter](delimiter-without-header.md)
 - [pg_dump dropped the column list of a view](dumped-view-column-list.md)
+- [A dumped view had the parser's internal form of a clause](dumped-view-with-markers.md)
 - [A file that was replaced during a load was read with its old header](file-replaced-during-a-load.md)
 - [A load stored a column that --ignore-column named](ignored-column-is-loaded.md)
 - [A load or restore reported chunks whose commit was refused](ignored-commit-of-a-chunk.md)
@@ -26,7 +27,9 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [The catalog omits the direction of an index](index-direction-is-discarded.md)
 - [An updatable result set of JDBC fails with a syntax error](jdbc-update-row.md)
 - [A load in the first seconds of a partition did not end](load-at-the-start-of-a-partition.md)
+- [The loader swapped the day and the month of the dates in a JSON array](load-converted-array-elements-twice.md)
 - [The loader silently dropped an offset, a field and a NULL](load-drops-parts-of-values.md)
+- [The loader ignored a decimal separator in JSON strings, and the range index of pandas](load-ignored-a-separator-and-an-index.md)
 - [The loader ignored the options of its connection string](load-ignores-connection-options.md)
 - [A load sent rows to the table that a lagging node still knew](load-into-outdated-table.md)
 - [A load wrote a table outside its search_path](load-outside-its-search-path.md)
@@ -36,14 +39,18 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [A load silently truncated trailing spaces](load-truncates-trailing-spaces.md)
 - [A load waits for the heal if its role has a deferred write](load-waits-for-heal-after-deferred-write.md)
 - [A client missed its own DDL at a node that was catching up](own-ddl-at-lagging-node.md)
+- [The loader refused a Parquet list of timestamps in nanoseconds](parquet-list-of-nanoseconds.md)
 - [A Parquet timestamp lost its zone if the writer had converted its unit](parquet-time-zone.md)
 - [Parquet values changed on their way through text](parquet-values-through-text.md)
 - [A load of some columns dropped a repeated key without a conflict](partial-load-drops-a-repeated-key.md)
 - [A price list erased columns of rows that its node had not seen](partial-load-into-empty-table.md)
 - [A price list of a role without UPDATE changed nothing](partial-load-without-update.md)
 - [A cut-off node refused a price list](price-list-in-a-partition.md)
+- [`pg_dump --table` failed with a syntax error](qualified-operator-before-any.md)
+- [Snapshots and exports of quotients](quotients-exceed-stored-types.md)
 - [A resent insert empties the values of a restored row](resent-part-of-a-restored-row.md)
 - [A backup could not be restored after concurrent DDL](restore-after-concurrent-ddl.md)
+- [A restore through a node of release 0.3.0 dropped all conflicts](restore-at-an-earlier-node.md)
 - [A restore during a partition exposed half of a table](restore-during-a-partition.md)
 - [A backup with a grown row cannot be restored](restore-of-a-grown-row.md)
 - [A backup with many comments could not be restored](restore-of-a-large-catalog.md)

@@ -4,6 +4,8 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 
 - [A `count(*)` between a query and a write hid a lost update](aggregate-hid-lost-update.md)
 - [An increment failed, or replaced others, if its amount exceeded the column's type](amount-exceeds-column-type.md)
+- [A scan without the key hid a lost update if another row had an equal value](equal-value-of-another-row.md)
+- [A large write took up to 90 times as long after aggregate queries of its connection](large-write-after-many-aggregates.md)
 - [`VACUUM` listed an own computed value of a deleted row](own-computed-value-after-an-erasure.md)
 - [A bulk insert conflicts with its connection's own deletion](bulk-insert-after-own-deletion.md)
 - [A write without a read conflicted with its connection's own increment](conflict-with-own-increment.md)
@@ -33,13 +35,16 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A column of a self-join in RETURNING counts for no column](previous-value-in-returning-self-join.md)
 - [A subquery of RETURNING that scans the written table counts for no column](previous-value-in-returning-subquery.md)
 - [An insert behind a hung disk undid a later deletion without a conflict](queued-insert-undoes-a-deletion.md)
+- [The read tracking of idle connections took a node past its memory limit](read-tracking-outside-the-memory-limit.md)
 - [An upsert counts an invisible insert as readable](readable-time-of-reordered-commits.md)
 - [A recent scan is evicted before older ones](recent-scan-is-evicted.md)
 - [A refresh beside `DROP COLUMN` was listed twice](refresh-beside-a-dropped-column.md)
 - [Open: a transaction waits for each unreachable row after scans without keys](repeated-waits-after-scans.md)
 - [Each resent insert of a moved row is a conflict](resent-insert-of-a-moved-row.md)
+- [A value of another table in a `RETURNING` clause was no source of a later write](returned-value-of-another-table.md)
 - [RETURNING fails for a table with a column named "row index"](returning-beside-row-index.md)
 - [A cut-off node refuses a write by key that returns an expression](returning-expression-at-cut-off-node.md)
+- [The retry of a rolled-back transaction hid a lost update](rolled-back-query-hid-lost-update.md)
 - [An increment that could not read its row rounded or overflowed its amount](rounded-amount-of-an-increment.md)
 - [Open: a scan's condition ignores the writes of its transaction](scan-condition-ignores-own-writes.md)
 - [Open: scans of another table hide a lost update](scans-of-another-table-hide-a-lost-update.md)
@@ -93,4 +98,4 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A query after a write of its transaction was not the source of the next write](query-after-an-own-write-did-not-count.md)
 - [A scan replaced the query of a row that was deleted at its cut](scan-counted-for-a-deleted-row.md)
 - [A statement that showed no row of a table hid a lost update](statement-without-the-row-hid-lost-update.md)
-- [Open: grouped and uncertain scans hide lost updates, or list false ones](grouped-and-uncertain-scans.md)
+- [A write was checked against only one of the queries that may have shown its value](grouped-and-uncertain-scans.md)
