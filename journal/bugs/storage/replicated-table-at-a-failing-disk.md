@@ -10,6 +10,8 @@
 
 A write, a cursor and `COPY TO` start again in the same way, unless they have already added rows to their transaction.
 
+A [repair that starts during the query](query-at-the-start-of-a-repair.md) counts as such an error too. `VACUUM FULL` and `ALTER TABLE` always give their scan a task.
+
 **What remains.** A statement that has already returned or written rows still fails, with `XX001` and without an effect.
 
 **Test.** `test_scan_of_a_damaged_page_continues_at_another_replica`, `test_scan_at_a_node_with_a_hung_disk_uses_another_replica`.

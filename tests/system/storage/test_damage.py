@@ -190,7 +190,15 @@ def test_write_that_scans_a_damaged_page_continues_at_another_replica(start_clus
     check_scan_of_a_damaged_page(start_cluster, "DISTRIBUTED REPLICATED", statement)
 
 
-def check_scan_of_a_damaged_page(start_cluster, distribution, query):
+@pytest.mark.parametrize(
+    "statement", ["VACUUM FULL files", "ALTER TABLE files ALTER id TYPE bigint"]
+)
+def test_rewrite_reads_a_damaged_page_at_another_replica(start_cluster, statement):
+    query = "SELECT count(DISTINCT payload) FROM files"
+    check_scan_of_a_damaged_page(start_cluster, "DISTRIBUTED REPLICATED", query, [statement])
+
+
+def check_scan_of_a_damaged_page(start_cluster, distribution, query, earlier_statements=()):
     cluster, generator = start_cluster(memory_mib=256), random.Random(1)
     cluster.run_statements(f"CREATE TABLE files (id int PRIMARY KEY, payload bytea) {distribution}")
     payloads, writer = [generator.randbytes(64) for _ in range(20_000)], cluster.connect()
@@ -209,7 +217,10 @@ def check_scan_of_a_damaged_page(start_cluster, distribution, query):
         with open(path, "r+b") as file:
             file.seek(file.read().index(payloads[5000]))
             file.write(bytes(64))
-    assert fetch_rows_or_sqlstate(connect_with_token(cluster, 0), query) == [(20_000,)]
+    connection = connect_with_token(cluster, 0)
+    for statement in earlier_statements:
+        connection.execute(statement)
+    assert fetch_rows_or_sqlstate(connection, query) == [(20_000,)]
 
 
 @pytest.mark.parametrize("name", ["identity.json", "identity-copy.json"])

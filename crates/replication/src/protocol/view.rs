@@ -89,6 +89,8 @@ pub struct View {
     freeze_time: Option<u64>,
     /// Whether this node's disk has stopped answering writes, so that its commits wait.
     pub is_disk_hung: bool,
+    /// Changes whenever this node starts or ends a recovery, during which its replicas refuse reads.
+    pub recovery_counter: u32,
     /// The members that keep hidden data from being destroyed (I9).
     pub purge_blockers: BTreeSet<NodeId>,
     /// The wall-clock time at which the view was built.
@@ -137,6 +139,7 @@ impl View {
             confirmed: gossip.layout.confirmed.clone(),
             freeze_time: checkpointer.freeze_time,
             is_disk_hung: checkpointer.is_disk_hung,
+            recovery_counter: gossip.recovery_counters.get(&context.node).copied().unwrap_or(0),
             build_time: context.unix_microseconds,
             clock: context.build_clock_snapshot(),
             states: context.peers.states.clone(),

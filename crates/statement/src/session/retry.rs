@@ -38,6 +38,8 @@ pub(super) struct CutRetry {
     retry_count: u32,
     write_restart_count: u32,
     original_token: Option<Cut>,
+    /// The `recovery_counter` of this node's view at the start of the statement.
+    recovery_counter: u32,
 }
 
 impl CutRetry {
@@ -57,6 +59,7 @@ impl Session {
             retry_count: 0,
             write_restart_count: 0,
             original_token: None,
+            recovery_counter: self.node.replication.get_view().recovery_counter,
         }
     }
 
@@ -107,7 +110,7 @@ impl Session {
             Some(RetryReason::DiscardedRows | RetryReason::DiscardedTable) => {
                 self.advance_cut(retry).await
             }
-            None if can_scan_tables(&plan.kind) && self.may_be_disk_failure(error) => {
+            None if can_scan_tables(&plan.kind) && self.may_be_disk_failure(error, retry) => {
                 !std::mem::replace(&mut self.snapshot.avoids_own_node, true)
             }
             Some(RetryReason::InterruptedWrite | RetryReason::LargeWrite) | None => false,
@@ -115,11 +118,13 @@ impl Session {
     }
 
     /// Returns whether the disk of this node can have caused `error`, and another attempt can end in time.
-    fn may_be_disk_failure(&self, error: &SqlError) -> bool {
+    fn may_be_disk_failure(&self, error: &SqlError, retry: &CutRetry) -> bool {
         match error.state {
             SqlState::DATA_CORRUPTED | SqlState::IO_ERROR => true,
             SqlState::DATA_UNAVAILABLE => {
-                self.node.replication.get_view().is_disk_hung
+                // A repair of a replica is a recovery, which may have ended before `error` arrives.
+                let view = self.node.replication.get_view();
+                (view.is_disk_hung || view.recovery_counter != retry.recovery_counter)
                     && self.snapshot.deadline.limit_timeout(FAILOVER_TIME) == FAILOVER_TIME
             }
             _ => false,

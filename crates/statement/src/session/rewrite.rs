@@ -14,7 +14,7 @@ use rumordb_catalog::{Catalog, CatalogTable, CopySource};
 use rumordb_maintenance::wait_for_acknowledged_commits;
 use rumordb_storage::{WriteFilter, WriteSummary};
 use rumordb_types::{
-    ColumnId, HybridTimestamp, SqlError, SqlResult, SqlState, TableId, VersionVector,
+    ColumnId, Distribution, HybridTimestamp, SqlError, SqlResult, SqlState, TableId, VersionVector,
 };
 
 use super::redefinition::find_same_column;
@@ -152,7 +152,13 @@ impl Session {
         source_catalog: Option<Arc<Catalog>>,
     ) -> SqlResult<SourceRows> {
         let query = build_copy_query(table)?;
-        let rows = self.open_write_source(&query, &Arguments::default()).await?.rows;
+        // The rows are read after the statement's first mutation, which excludes a second attempt. So
+        // a replicated table is scanned by a task, which can move to another replica.
+        let avoided_own_node = self.snapshot.avoids_own_node;
+        self.snapshot.avoids_own_node |= table.schema.distribution == Distribution::Replicated;
+        let source = self.open_write_source(&query, &Arguments::default()).await;
+        self.snapshot.avoids_own_node = avoided_own_node;
+        let rows = source?.rows;
         if self
             .snapshot
             .catalog
