@@ -7,6 +7,6 @@
 **Cause.** `list_filters` treats the writes of the 10 s before a rename as late unless the rename depends on them. A rename of an earlier release depends only on its session's token.
 
 **No fix is possible.** That release stores the same commits whether the rows were visible at the renaming node or still on their way, so no replay can tell the two runs apart.
-In the second run the rows are late, and must be listed. So the first has a false conflict.
+In the second run the rows are late, and the [rule for rotations](row-after-a-rotation.md) lists them. So the first has a false conflict.
 
 **Test.** `test_truncate_lists_no_row_that_was_visible_before_a_rename`.

@@ -10,7 +10,8 @@
 
 **Cost.** A new cluster with the same key directories needs that file removed.
 
-**No fix is possible** if the key directories are replaced too, or are read-only, and no added node is reachable. The nodes then have the files, and get the messages, of a new cluster
-whose nodes have all started, and that must take DDL.
+**The nodes alone cannot decide** if the key directories are replaced too, or are read-only, and no added node is reachable. The nodes then have the files, and get the messages, of a new cluster
+whose nodes have all started, and that takes DDL without any command. Requiring `CALL rumordb.bootstrap()` of every new cluster would fix that, because the operator knows which case it is.
+It was not tried: each existing script that starts a cluster would need the call.
 
 **Test.** `test_first_nodes_on_empty_disks_with_an_outdated_config_form_no_new_cluster`.

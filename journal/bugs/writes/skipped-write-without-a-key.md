@@ -18,7 +18,9 @@ A third design was worked out and not built. The statement's node keeps its plan
 - It cannot be restricted to the client's own rows. A stored commit has no client id, and a node forgets a client's last writes once every node has them, which can precede the second run.
 - Without that restriction it lists the matching rows of every client in a cut-off region, and those that a restarted node takes before the second run.
 
-An exact listing therefore needs both the predicate and the client id in stored commits.
+An exact listing therefore needs both the predicate and the client id in stored commits. But an inexact one would end the silence, so only the wrong row count is unavoidable.
+The statement could commit a record of its table, its cut and the silent nodes, which counts as a conflict only if one of those nodes turns out to have an earlier write of that table outside the cut.
+A killed node without such writes then causes none, and a cut-off region causes false ones. That needs a new kind of record, and was not tried.
 
 **Cost.** None. A session token avoids the case.
 
