@@ -12,3 +12,6 @@ that it has run. Exempting short queries from the pause was rejected, because ea
 **Cost.** The preempted tasks repeat their work.
 
 **Tests.** `test_short_query_does_not_wait_for_long_ones` and `full_process_preempts_paused_queries_without_reservations_once`.
+
+**What remains.** The system test failed once more, on a machine of 32 cores with a load average of 200 to 400: `SELECT 1` waited for 10 s, and a key lookup just afterwards took 0.01 s.
+At a load of 130, three runs each of commits ce749f5a and eaa43619 had maxima of 1.3 to 2.8 s and of 2.0 to 5.6 s. A short query in a full process waits until the preempted tasks have freed their memory, which presumably takes that long without CPU time. The test is unchanged.
