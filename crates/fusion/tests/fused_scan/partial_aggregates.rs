@@ -175,6 +175,42 @@ async fn queries_at_new_and_concurrent_cuts_make_no_call_for_changed_rows() {
     fixture.cluster.shutdown().await;
 }
 
+/// After a network partition, cuts and labels are older than the histories. A busy machine can delay a shared
+/// call, so the test repeats with an older cut each time.
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_below_the_floor_of_the_histories_share_a_call() {
+    let mut fixture = Fixture::start(21, generate_tables(SALE_COUNT), 1 << 30).await;
+    let mut cuts = vec![fixture.runner.read_plan.cut.clone()];
+    for price in 0..20 {
+        let update = build_update(build_item_id(price % 8), 2, Value::Decimal(price.into()));
+        let mutations = vec![build_mutation(&fixture, "items", vec![update])];
+        let mut cut = fixture.cluster.commit_visibly(mutations).await;
+        cut.join(&cuts[cuts.len() - 1]);
+        cuts.push(cut);
+    }
+    fixture.enable_dimension_cache();
+    fixture.runner.read_plan.cut = cuts.pop().unwrap();
+    compare_with_scan(&fixture, MAIN_QUERY).await;
+    let count_requests = |fixture: &Fixture| {
+        ["shared_call", "owners"].map(|source| fixture.count_dimension_requests(source))
+    };
+    let mut shared_round_count = 0;
+    while shared_round_count < 3 {
+        fixture.runner.read_plan.cut =
+            cuts.pop().expect("expected rounds without a call to the owners");
+        let [start_shared_count, start_owner_count] = count_requests(&fixture);
+        compare_with_scan(&fixture, MAIN_QUERY).await;
+        let [shared_count, owner_count] = count_requests(&fixture);
+        if shared_count > start_shared_count && owner_count == start_owner_count {
+            shared_round_count += 1;
+        } else {
+            // The nodes make no further call for 2 s after a failed one.
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+    }
+    fixture.cluster.shutdown().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn merged_partial_aggregates_are_exact_at_every_cut_of_a_random_history() {
     check_random_history(3, 12, Some(SMALL_SEGMENT_ROW_COUNT)).await;

@@ -272,7 +272,11 @@ impl RequestSender<'_> {
             Role::Collector(groups) => {
                 groups.iter().any(|group| contains_key(&group.partitions, key))
             }
-            Role::QueryRelay(_) | Role::RefreshRelay | Role::GroupRelay => true,
+            Role::QueryRelay(_)
+            | Role::RefreshRelay
+            | Role::GroupRelay
+            | Role::PastRegionRelay
+            | Role::PastGroupRelay => true,
         });
         let request = encode_message(&(role, request))?;
         let (network, request_size) = (self.executor.get_network(), request.len());

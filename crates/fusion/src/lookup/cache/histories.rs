@@ -2,7 +2,8 @@
 //!
 //! The refresh extends them as soon as commits arrive at the replicas, which is before any cut holds those.
 //! A task whose cut is ahead of them waits for one further call, which all tasks of the region share.
-//! A request that they cannot answer, such as one with an old label, asks the owners for its own cut.
+//! In a region with relays, such a call also lowers their floor to an old cut or label, as after a network partition.
+//! A request that they still cannot answer asks the owners for its own cut.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,10 +15,14 @@ use rumordb_execution::Executor;
 use rumordb_storage::CutRange;
 use rumordb_types::{Cut, SqlResult, TableId, TableSchema, VersionVector};
 use tokio::sync::broadcast;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
-use super::gather::{RowCaller, prefers_key_reads};
+use super::gather::{RowCaller, prefers_key_reads, uses_relays};
 use super::history_protocol::{HISTORY_PROTOCOL_VERSION, HistoryResponse};
-use super::history_relay::{HistoryResult, Relays, RequestBatcher, create_caller, fetch_histories};
+use super::history_relay::{
+    HistoryResult, Period, Relays, RequestBatcher, create_caller, fetch_histories,
+};
 use super::protocol::{RowRequest, RowResponse, TableRequest, has_columns, project_schema};
 use super::table_history::TableHistory;
 
@@ -31,12 +36,15 @@ const RESPONSE_RETENTION_PERIOD: Duration = Duration::from_secs(1);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a request waits for a shared call. It outlasts the replacement of two relays.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(800);
+/// The same for a call that lowers the floor, which can follow a running one.
+const PAST_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUED_CHANGE_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Histories {
     tables: Mutex<HashMap<TableId, TableEntry>>,
-    batcher: Arc<RequestBatcher>,
+    /// By [`Period`].
+    batchers: [Arc<RequestBatcher>; 2],
     changed_keys: ChangeSender,
     /// When a query last made a request.
     query_time: Mutex<Option<Instant>>,
@@ -102,6 +110,8 @@ struct TableEntry {
     history: Option<TableHistory>,
     use_time: Instant,
     failure_time: Option<Instant>,
+    /// When a call has last failed to lower the floor.
+    past_failure_time: Option<Instant>,
 }
 
 /// Why the histories do not answer a request.
@@ -110,6 +120,8 @@ enum Miss {
     Incomplete(Vec<TableRequest>),
     /// A call for these tables starts their histories, which serve later requests.
     Absent(Vec<TableRequest>),
+    /// They need a call for these tables and keys from this floor.
+    BelowFloor(Vec<TableRequest>, VersionVector),
     Unavailable,
 }
 
@@ -133,7 +145,7 @@ impl Histories {
             });
             entry.use_time.elapsed() < RETENTION_PERIOD
         });
-        self.batcher.evict_response(RESPONSE_RETENTION_PERIOD);
+        self.batchers.iter().for_each(|batcher| batcher.evict_response(RESPONSE_RETENTION_PERIOD));
         executor.get_node_state::<Relays>().evict_responses(RESPONSE_RETENTION_PERIOD);
     }
 
@@ -143,6 +155,7 @@ impl Histories {
         request: &RowRequest,
         range: &CutRange,
         min_ceiling: &VersionVector,
+        may_lower_floor: bool,
     ) -> Result<RowResponse, Miss> {
         let (mut entries, now) = (self.tables.lock(), Instant::now());
         for TableRequest { schema, .. } in &request.tables {
@@ -151,12 +164,27 @@ impl Histories {
                 history: None,
                 use_time: now,
                 failure_time: None,
+                past_failure_time: None,
             });
             entry.use_time = now;
             if !has_columns(&entry.schema, schema) {
                 let columns = entry.schema.columns.iter().chain(&schema.columns);
                 (entry.schema, entry.history) = (project_schema(schema, columns), None);
             }
+        }
+        let mut below_floor = Vec::new();
+        for TableRequest { schema, keys } in request.tables.iter().filter(|_| may_lower_floor) {
+            let entry = &entries[&schema.id];
+            below_floor.extend((!entry.reaches_floor(&range.floor)).then_some((entry, keys)));
+        }
+        if !below_floor.is_empty() && !below_floor.iter().any(|(entry, _)| entry.has_past_failure())
+        {
+            let (mut tables, mut floor) = (Vec::new(), range.floor.clone());
+            for (entry, keys) in below_floor {
+                entry.history.iter().for_each(|history| floor.meet(&history.range.floor));
+                tables.push(TableRequest { schema: Arc::clone(&entry.schema), keys: keys.clone() });
+            }
+            return Err(Miss::BelowFloor(tables, floor));
         }
         let (mut missing, mut is_absent, mut is_complete) = (Vec::new(), false, true);
         let mut has_failed = false;
@@ -200,14 +228,15 @@ impl Histories {
         let (caller, mut request) = (create_caller(executor).await?, request.clone());
         let mut floor = None::<VersionVector>;
         for entry in self.tables.lock().values().filter(|entry| !entry.has_failed()) {
-            let ceiling = entry.history.as_ref().map(|history| &history.range.ceiling);
-            let ceiling = ceiling.unwrap_or(&caller.read_plan.cut.vector);
-            floor.get_or_insert_with(|| ceiling.clone()).meet(ceiling);
+            let cut = &caller.read_plan.cut.vector;
+            let history = entry.history.as_ref();
+            let own_floor = history.map_or_else(|| cut.clone(), |one| one.choose_call_floor(cut));
+            floor.get_or_insert_with(|| own_floor.clone()).meet(&own_floor);
             let table = TableRequest { schema: Arc::clone(&entry.schema), keys: Vec::new() };
             request.extend_request(None, &[table]);
         }
         request.label = Some(CutRange::from_cut(floor.as_ref().unwrap_or(&request.cut.vector)));
-        let result = fetch_histories(&caller, &request).await;
+        let result = fetch_histories(&caller, &request, Period::Recent).await;
         let mut entries = self.tables.lock();
         for TableRequest { schema, .. } in &request.tables {
             let Some(entry) = entries.get_mut(&schema.id) else { continue };
@@ -228,15 +257,58 @@ impl Histories {
         }
         result
     }
+
+    /// Replaces the histories of the tables of `request` by ones that start at the floor of its label.
+    async fn lower_floors(&self, executor: Arc<Executor>, request: &RowRequest) -> HistoryResult {
+        let (caller, mut request) = (create_caller(executor).await?, request.clone());
+        request.extend_request(Some(&CutRange::from_cut(&caller.read_plan.cut.vector)), &[]);
+        let result = fetch_histories(&caller, &request, Period::Past).await;
+        let mut entries = self.tables.lock();
+        for TableRequest { schema, .. } in &request.tables {
+            if let Some(entry) = entries.get_mut(&schema.id)
+                && has_columns(schema, &entry.schema)
+                && result.as_ref().ok().and_then(|response| entry.lower_floor(response)).is_none()
+            {
+                entry.past_failure_time = Some(Instant::now());
+            }
+        }
+        result
+    }
 }
 
 impl TableEntry {
+    fn reaches_floor(&self, floor: &VersionVector) -> bool {
+        self.history.as_ref().is_some_and(|history| floor.covers(&history.range.floor))
+    }
+
+    fn has_past_failure(&self) -> bool {
+        self.past_failure_time.is_some_and(|time| time.elapsed() < FAILURE_BACKOFF)
+    }
+
+    /// Returns `None`, and keeps the history, if `response` lacks the table or is too large.
+    fn lower_floor(&mut self, response: &HistoryResponse) -> Option<()> {
+        let histories = response.find_table(self.schema.id)?;
+        if self.reaches_floor(&response.range.floor) {
+            return Some(());
+        }
+        let mut history = TableHistory::new(Arc::clone(&self.schema), &response.range.floor);
+        history.merge_histories(histories, &response.range)?;
+        (self.history, self.failure_time) = (Some(history), None);
+        Some(())
+    }
+
     fn has_failed(&self) -> bool {
         self.failure_time.is_some_and(|time| time.elapsed() < FAILURE_BACKOFF)
     }
 
     /// Returns the keys that have changed, or `None` if there is no history afterwards.
     fn merge_response(&mut self, response: &HistoryResponse) -> Option<Vec<u64>> {
+        // A history with a lower floor, and an older ceiling, has replaced the one that the call was for.
+        if self.history.as_ref().is_some_and(|old| !old.range.ceiling.covers(&response.range.floor))
+            && response.find_table(self.schema.id).is_some()
+        {
+            return Some(Vec::new());
+        }
         let mut history = (self.history.take())
             .unwrap_or_else(|| TableHistory::new(Arc::clone(&self.schema), &response.range.floor));
         let histories = response.find_table(self.schema.id)?;
@@ -294,27 +366,42 @@ impl RowCaller {
         }
         let mut vector = range.ceiling.clone();
         upcoming.inspect(|upcoming| vector.join(upcoming));
-        let (tables, is_awaited) = match histories.answer_request(request, &range, &vector) {
-            Ok(response) => return Some((response, RowSource::History)),
+        let cut = Cut { vector, timestamp: request.cut.timestamp };
+        let may_lower_floor = uses_relays(&self.read_plan.layout);
+        let mut result = histories.answer_request(request, &range, &cut.vector, may_lower_floor);
+        let mut source = RowSource::History;
+        if let Err(Miss::BelowFloor(tables, floor)) = result {
+            let label = Some(CutRange::from_cut(&floor));
+            let past_request = RowRequest { cut: request.cut.clone(), label, tables };
+            let task = self.start_shared_call(past_request, Period::Past);
+            _ = timeout(self.read_plan.deadline.limit_timeout(PAST_WAIT_TIMEOUT), task).await;
+            result = histories.answer_request(request, &range, &cut.vector, false);
+            source = RowSource::SharedCall;
+        }
+        let (tables, is_awaited) = match result {
+            Ok(response) => return Some((response, source)),
             Err(Miss::Incomplete(tables)) => (tables, true),
             Err(Miss::Absent(tables)) => (tables, false),
-            Err(Miss::Unavailable) => return None,
+            Err(Miss::BelowFloor(..) | Miss::Unavailable) => return None,
         };
-        let cut = Cut { vector, timestamp: request.cut.timestamp };
-        let (executor, shared) = (Arc::clone(&self.executor), Arc::clone(&histories));
-        // As a task of its own, the call goes on while the query is paused.
-        let task = self.executor.get_short_query_runtime().spawn(async move {
-            let batcher = Arc::clone(&shared.batcher);
-            let make_call = async move |request: Arc<RowRequest>| {
-                shared.extend_histories(executor, &request).await
-            };
-            let request = RowRequest { cut, label: None, tables };
-            batcher.submit_request(&request, Duration::ZERO, make_call).await
-        });
+        let task = self.start_shared_call(RowRequest { cut, label: None, tables }, Period::Recent);
         is_awaited.then_some(())?;
-        let timeout = self.read_plan.deadline.limit_timeout(WAIT_TIMEOUT);
-        _ = tokio::time::timeout(timeout, task).await;
-        let response = histories.answer_request(request, &range, &range.ceiling).ok()?;
+        _ = timeout(self.read_plan.deadline.limit_timeout(WAIT_TIMEOUT), task).await;
+        let response = histories.answer_request(request, &range, &range.ceiling, false).ok()?;
         Some((response, RowSource::SharedCall))
+    }
+
+    /// As a task of its own, the call goes on while the query is paused.
+    fn start_shared_call(&self, request: RowRequest, period: Period) -> JoinHandle<HistoryResult> {
+        let executor = Arc::clone(&self.executor);
+        let histories = executor.get_node_state::<Histories>();
+        self.executor.get_short_query_runtime().spawn(async move {
+            let batcher = Arc::clone(&histories.batchers[period as usize]);
+            let make_call = async move |request: Arc<RowRequest>| match period {
+                Period::Recent => histories.extend_histories(executor, &request).await,
+                Period::Past => histories.lower_floors(executor, &request).await,
+            };
+            batcher.submit_request(&request, Duration::ZERO, make_call).await
+        })
     }
 }

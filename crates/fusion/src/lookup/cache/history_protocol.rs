@@ -26,12 +26,13 @@ const HISTORY_SERVICE: ServiceId = ServiceId(54);
 pub(super) const HISTORY_PROTOCOL_VERSION: u8 = 9;
 /// The limit on the changed keys of a table. A request for the rows at one cut serves more.
 const MAX_CHANGED_KEY_COUNT: usize = 2048;
-const MIN_CHANGED_KEY_LIMIT_PER_PARTITION: usize = 64;
+const MIN_CHANGED_KEY_LIMIT_PER_PARTITION: usize = 256;
 
 pub(super) struct HistoryResponse {
     /// The cuts among which only the changed keys differ.
     pub range: CutRange,
     /// Lacks a table that has too many changes, an expiry or an erasure in the range, or discarded rows.
+    /// Lacks all if the ceiling does not cover the floor.
     pub tables: Vec<TableHistories>,
 }
 
@@ -88,6 +89,13 @@ impl OwnerResponse for HistoryResponse {
     ) -> SqlResult<Self> {
         let label = request.label.as_ref().ok_or_else(|| build_protocol_error("expected a label"));
         let floor = &label?.floor;
+        let ceiling = storage.get_vector(*partition);
+        if !ceiling.covers(floor) {
+            return Ok(Self {
+                range: CutRange { floor: floor.clone(), ceiling },
+                tables: Vec::new(),
+            });
+        }
         let max_key_count =
             (MAX_CHANGED_KEY_COUNT / partition_count).max(MIN_CHANGED_KEY_LIMIT_PER_PARTITION);
         let (mut ranges, mut tables) = (Vec::new(), Vec::new());

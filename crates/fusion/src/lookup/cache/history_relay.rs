@@ -3,6 +3,8 @@
 //! The tasks of a node, the nodes of a group and the groups of a region each have one call in flight.
 //! A request shares the latest call if that answers it, and otherwise joins the next. The relays change
 //! every second, so a slow or silent one delays few requests.
+//!
+//! The calls for old cuts have batches of their own. They are larger, and lack a table if one floor is too old.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -34,6 +36,18 @@ const INTERVAL_PER_NODE: Duration = Duration::from_micros(80);
 const REGION_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const GROUP_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
+/// A call for old cuts takes longer, and its hedges cost more.
+const PAST_HEDGE_DELAY_FACTOR: u32 = 3;
+
+/// The cuts that a call adds to the histories.
+#[derive(Clone, Copy)]
+pub(super) enum Period {
+    /// Those above their ceiling.
+    Recent,
+    /// Those below their floor too.
+    Past,
+}
+
 pub(super) type HistoryResult = SqlResult<Arc<HistoryResponse>>;
 
 /// The union of some requests, and its future result.
@@ -56,8 +70,9 @@ pub(super) struct RequestBatcher {
 
 #[derive(Default)]
 pub(super) struct Relays {
-    group: Arc<RequestBatcher>,
-    region: Arc<RequestBatcher>,
+    /// Each by [`Period`].
+    group: [Arc<RequestBatcher>; 2],
+    region: [Arc<RequestBatcher>; 2],
 }
 
 impl RequestBatcher {
@@ -119,7 +134,7 @@ impl RequestBatcher {
 
 impl Relays {
     pub fn evict_responses(&self, max_age: Duration) {
-        [&self.group, &self.region].iter().for_each(|batcher| batcher.evict_response(max_age));
+        self.group.iter().chain(&self.region).for_each(|batcher| batcher.evict_response(max_age));
     }
 }
 
@@ -132,6 +147,10 @@ async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<En
     let (request, relays) =
         (request.decode_request(&executor)?, executor.get_node_state::<Relays>());
     let interval = INTERVAL_PER_NODE * executor.get_network().get_layout().nodes.len() as u32;
+    let period = match role {
+        Role::PastRegionRelay | Role::PastGroupRelay => Period::Past,
+        _ => Period::Recent,
+    };
     let response: Arc<HistoryResponse> = match role {
         Role::Owner(partitions) => {
             Arc::new(read_partitions(&executor, request.clone(), partitions).await?)
@@ -141,17 +160,17 @@ async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<En
                 RequestSender { executor: &executor, environment: None, request: &request };
             Arc::new(sender.call_owners(&groups).await?)
         }
-        Role::RefreshRelay => {
+        Role::RefreshRelay | Role::PastRegionRelay => {
             let make_call = async move |request: Arc<RowRequest>| {
                 call_owners(&create_caller(executor).await?, &request).await
             };
-            relays.region.submit_request(&request, interval, make_call).await?
+            relays.region[period as usize].submit_request(&request, interval, make_call).await?
         }
-        Role::GroupRelay => {
+        Role::GroupRelay | Role::PastGroupRelay => {
             let make_call = async move |request: Arc<RowRequest>| {
-                call_region_relay(&create_caller(executor).await?, &request).await
+                call_region_relay(&create_caller(executor).await?, &request, period).await
             };
-            relays.group.submit_request(&request, interval, make_call).await?
+            relays.group[period as usize].submit_request(&request, interval, make_call).await?
         }
         Role::QueryRelay(_) => return Err(build_protocol_error("expected a role for histories")),
     };
@@ -165,32 +184,49 @@ pub(super) async fn create_caller(executor: Arc<Executor>) -> SqlResult<RowCalle
 }
 
 /// Asks for the histories above the floor of the label of `request`, through as many relays as the region needs.
-pub(super) async fn fetch_histories(caller: &RowCaller, request: &RowRequest) -> HistoryResult {
+pub(super) async fn fetch_histories(
+    caller: &RowCaller,
+    request: &RowRequest,
+    period: Period,
+) -> HistoryResult {
     let (layout, node) = (&caller.read_plan.layout, caller.executor.get_network().get_node_id());
     let region = layout.get_node(node).map(|node| &node.region);
     let nodes = layout.nodes.iter().filter(|other| Some(&other.region) == region).collect_vec();
     if !uses_relays(layout) {
         return call_owners(caller, request).await;
     } else if nodes.len() <= MAX_UNGROUPED_NODE_COUNT {
-        return call_region_relay(caller, request).await;
+        return call_region_relay(caller, request, period).await;
     }
     let group = nodes.iter().position(|other| other.id == node).unwrap_or(0) / nodes.len().isqrt();
-    let seed = compute_seed(1 + group);
-    caller.call_relay(request, &Role::GroupRelay, seed, GROUP_HEDGE_DELAY).await.map(Arc::new)
+    let (role, hedge_delay) = match period {
+        Period::Recent => (Role::GroupRelay, GROUP_HEDGE_DELAY),
+        Period::Past => (Role::PastGroupRelay, GROUP_HEDGE_DELAY * PAST_HEDGE_DELAY_FACTOR),
+    };
+    caller.call_relay(request, &role, compute_seed(1 + group), hedge_delay).await.map(Arc::new)
 }
 
-async fn call_region_relay(caller: &RowCaller, request: &RowRequest) -> HistoryResult {
-    let seed = compute_seed(0);
-    caller.call_relay(request, &Role::RefreshRelay, seed, REGION_HEDGE_DELAY).await.map(Arc::new)
+async fn call_region_relay(
+    caller: &RowCaller,
+    request: &RowRequest,
+    period: Period,
+) -> HistoryResult {
+    let (role, hedge_delay) = match period {
+        Period::Recent => (Role::RefreshRelay, REGION_HEDGE_DELAY),
+        Period::Past => (Role::PastRegionRelay, REGION_HEDGE_DELAY * PAST_HEDGE_DELAY_FACTOR),
+    };
+    caller.call_relay(request, &role, compute_seed(0), hedge_delay).await.map(Arc::new)
 }
 
 /// The owners wait only for the caller's cut, because that of one request may have unreachable commits.
 async fn call_owners(caller: &RowCaller, request: &RowRequest) -> HistoryResult {
     let mut request = RowRequest { cut: caller.read_plan.cut.clone(), ..request.clone() };
-    if let Some(label) = &mut request.label {
-        label.floor.meet(&request.cut.vector);
-        label.ceiling.clone_from(&request.cut.vector);
+    request.label.iter_mut().for_each(|label| label.ceiling.clone_from(&request.cut.vector));
+    let response: HistoryResponse = caller.gather_responses(&request).await?;
+    if response.range.ceiling.covers(&response.range.floor) {
+        return Ok(Arc::new(response));
     }
+    // An owner lacks a commit of the floor.
+    request.label.iter_mut().for_each(|label| label.floor.meet(&request.cut.vector));
     caller.gather_responses(&request).await.map(Arc::new)
 }
 

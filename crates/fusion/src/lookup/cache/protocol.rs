@@ -35,6 +35,9 @@ pub(super) enum Role {
     RefreshRelay,
     /// Asks that relay once for several nodes. Only the service of histories has this role.
     GroupRelay,
+    /// These two do what the previous two do, for the histories of old cuts.
+    PastRegionRelay,
+    PastGroupRelay,
 }
 
 /// Partitions that have the same replicas.

@@ -73,7 +73,9 @@ async fn answer_request(executor: Arc<Executor>, request: Bytes) -> SqlResult<En
         }
         Role::QueryRelay(query) => relay_query(&executor, query, &request).await?,
         Role::RefreshRelay => relay_refresh(&executor, &request).await?,
-        Role::GroupRelay => return Err(build_protocol_error("expected a role of the row service")),
+        Role::GroupRelay | Role::PastRegionRelay | Role::PastGroupRelay => {
+            return Err(build_protocol_error("expected a role of the row service"));
+        }
     };
     Ok(response.encode_response(&executor, &request))
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use futures::future::try_join;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rumordb_execution::{QueryId, TaskEnvironment};
+use rumordb_execution::TaskEnvironment;
 use rumordb_storage::CutRange;
 use rumordb_types::{
     ColumnDefinition, Cut, Distribution, SqlError, SqlResult, SqlState, TableSchema, Value,
@@ -190,10 +190,7 @@ impl RowReader {
             },
             Audience::Cut => match self.0.read_histories_up_to(&request, None).await {
                 Some((response, _)) => Ok(response),
-                None => {
-                    let query = QueryId::from_cut(&request.cut);
-                    self.0.gather_through_relay(&request, Some(query)).await
-                }
+                None => self.0.gather_changes_at_cut(request).await,
             },
         }
     }

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rumordb_execution::QueryId;
 use rumordb_storage::CutRange;
 use rumordb_types::SqlResult;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use super::gather::{RowCaller, build_unavailable_error};
+use super::gather::{RowCaller, build_unavailable_error, uses_relays};
 use super::protocol::{RowRequest, RowResponse, TableRequest};
 use super::state::DimensionCache;
 
@@ -24,6 +26,25 @@ const MAX_RESPONSE_COUNT: usize = 32;
 const MAX_ROW_COUNT: usize = 1 << 15;
 /// How long after the start of a gather other queries wait for it, before they start their own.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(50);
+/// Each gather through a relay can reach all owners of the region, so a node runs only this many at once.
+const MAX_RUNNING_GATHER_COUNT: usize = 4;
+/// A gather that has waited this long for the others starts anyway.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(8);
+
+struct GatherPermits(Arc<Semaphore>);
+
+impl Default for GatherPermits {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_RUNNING_GATHER_COUNT).into())
+    }
+}
+
+/// The outcome of the wait for the other gathers of the node.
+enum Admission {
+    /// The histories have answered the request meanwhile.
+    Answered(RowResponse),
+    Admitted(Option<OwnedSemaphorePermit>),
+}
 
 /// The gathers of one node.
 #[derive(Default)]
@@ -113,6 +134,7 @@ impl RowCaller {
         {
             return Ok(response);
         }
+        let own_request = request.clone();
         // The owners read whole rows in any case, so the columns of other queries cost little.
         let cache = self.executor.get_node_state::<DimensionCache>();
         let dimensions =
@@ -126,12 +148,54 @@ impl RowCaller {
         // As a task of its own, it goes on while its query is paused.
         let task = self.executor.get_short_query_runtime().spawn(async move {
             let _end_on_drop = end.drop_guard();
+            let _permit = match caller.admit_gather(&own_request).await {
+                Admission::Answered(response) => return Ok(response),
+                Admission::Admitted(permit) => permit,
+            };
+            if let Some(response) = shared.find_response(&own_request) {
+                return Ok(response);
+            }
             let response = caller.gather_through_relay(&request, Some(caller.query)).await?;
             shared.0.lock().finished.push_back((gather, response.clone()));
             shared.evict_responses();
             Ok(response)
         });
         task.await.map_err(build_unavailable_error)?
+    }
+
+    /// Returns the changed rows that `request` asks for, through the relay of all requests for its cut.
+    pub(super) async fn gather_changes_at_cut(
+        &self,
+        request: RowRequest,
+    ) -> SqlResult<RowResponse> {
+        let caller = self.clone();
+        // A paused query must not hold a permit.
+        let task = self.executor.get_short_query_runtime().spawn(async move {
+            let _permit = match caller.admit_gather(&request).await {
+                Admission::Answered(response) => return Ok(response),
+                Admission::Admitted(permit) => permit,
+            };
+            caller.gather_through_relay(&request, Some(QueryId::from_cut(&request.cut))).await
+        });
+        task.await.map_err(build_unavailable_error)?
+    }
+
+    /// Waits until few other gathers run. So the load of the owners does not grow with the number of waiting
+    /// queries, which would make the calls for the histories time out too.
+    async fn admit_gather(&self, request: &RowRequest) -> Admission {
+        if !uses_relays(&self.read_plan.layout) {
+            return Admission::Admitted(None);
+        }
+        let permits = Arc::clone(&self.executor.get_node_state::<GatherPermits>().0);
+        if let Ok(permit) = Arc::clone(&permits).try_acquire_owned() {
+            return Admission::Admitted(Some(permit));
+        }
+        let timeout = self.read_plan.deadline.limit_timeout(PERMIT_TIMEOUT);
+        let permit = tokio::time::timeout(timeout, permits.acquire_owned()).await;
+        match self.read_histories_up_to(request, None).await {
+            Some((response, _)) => Admission::Answered(response),
+            None => Admission::Admitted(permit.ok().and_then(Result::ok)),
+        }
     }
 }
 

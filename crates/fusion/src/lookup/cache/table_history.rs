@@ -20,7 +20,7 @@ const COMMIT_RETENTION_PERIOD: Duration = Duration::from_secs(120);
 const KEY_RETENTION_PERIOD: Duration = Duration::from_secs(3);
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger history raises its floor sooner.
-const MAX_BYTE_COUNT: usize = 4 << 20;
+const MAX_BYTE_COUNT: usize = 8 << 20;
 
 pub(super) struct TableHistory {
     /// The columns of each row.
@@ -32,6 +32,8 @@ pub(super) struct TableHistory {
     commits: BTreeSet<(CommitId, u64)>,
     /// The floors of some responses with their times, oldest first.
     floors: VecDeque<(VersionVector, Instant)>,
+    /// The ceilings at the last two prunings, oldest first.
+    previous_ceilings: [VersionVector; 2],
 }
 
 impl TableHistory {
@@ -43,6 +45,7 @@ impl TableHistory {
             keys: HashMap::new(),
             commits: BTreeSet::new(),
             floors: VecDeque::new(),
+            previous_ceilings: Default::default(),
         }
     }
 
@@ -86,9 +89,22 @@ impl TableHistory {
         self.range.ceiling.join(&range.ceiling);
         if self.floors.back().is_none_or(|(_, time)| time.elapsed() >= PRUNING_INTERVAL) {
             self.floors.push_back((range.floor.clone(), now));
+            self.previous_ceilings.rotate_left(1);
+            self.previous_ceilings[1].clone_from(&self.range.ceiling);
             self.prune_history(now)?;
         }
         Some(changed_keys)
+    }
+
+    /// Returns the floor of the next call, for a node whose newest cut is `cut`.
+    ///
+    /// Cuts can hold any subset of the commits outside `cut`, so the call repeats those, with the rows of
+    /// the new subsets. It repeats only recent ones, because each call would otherwise grow while cuts lag.
+    pub fn choose_call_floor(&self, cut: &VersionVector) -> VersionVector {
+        let mut floor = cut.clone();
+        floor.join(&self.previous_ceilings[0]);
+        floor.meet(&self.range.ceiling);
+        floor
     }
 
     /// Returns those of `hashes` whose keys the history lacks.
