@@ -18,4 +18,6 @@ literals in an unused letter case, and only those count. `CREATE FUNCTION` lacks
 
 **Cost.** A script that creates such a definition must use `now()` or `current_date`. Stored definitions keep their meaning, also in a restore.
 
-**Tests.** `sql/test_relative_time_literals.py`.
+**Open.** An independent test of this fix (by a model) found a regression: `CREATE FUNCTION` refuses the text `'today'` if its body calls an older function with that date, because it does not check which definition a literal belongs to. No fix was tried.
+
+**Tests.** `sql/test_relative_time_literals.py`, and the expected failure in `sql/test_relative_words_in_function_bodies.py`.

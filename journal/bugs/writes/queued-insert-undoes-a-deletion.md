@@ -27,4 +27,5 @@ Such a commit stores two more bytes for each node.
 ## The test's control
 
 The control paused the node, and failed once on a busy machine: the row was present, and no conflict was listed. A paused node reads the `INSERT` from its socket only when it resumes, so it can receive the deletion first.
-The unacknowledged `INSERT` then starts after the deletion, and no server can tell it from a new one. That cause is read from the test, and the failure did not repeat. The control now cuts the node off, so the `INSERT` always starts first. Its assertion is unchanged.
+The unacknowledged `INSERT` then starts after the deletion, and no server can tell it from a new one. An independent test (by a model) repeated that in 3 of 19 rounds with up to 200 pending statements on one busy CPU, where the last ones were unlisted.
+The control now cuts the node off, so the `INSERT` always starts first, and it requires the row to stay deleted. Only the case with the hung disk can still reach an `insert_after_delete` conflict.

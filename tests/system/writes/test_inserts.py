@@ -79,7 +79,7 @@ def test_resent_insert_does_not_silently_undo_a_later_delete(
         fetch_rows(failover, f"SELECT * FROM {source}")
         for source in ("sales WHERE id = 1", "system.conflicts")
     )
-    assert conflicts or not rows
+    assert (conflicts and is_disk_hung) or not rows
 
 
 @pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "control_not_restarted"])
