@@ -29,6 +29,22 @@ With five clients on a node and two other writers each, 300 nodes make 12,000 re
 Probes, pings, demands and the requests for sources, chains and directories were also repeated at a fixed interval for each peer or origin. Their interval now grows with their number, so each kind has about 100 a second.
 The rounds of deferred commits take turns in asking all nodes, because each reply has a whole frontier.
 
+## The second collapse, after a heal
+
+With these fixes, 300 machines kept a median of 0.23 s under writes, and survived a killed node, a paused one and 300 queries a second. The heal of a region cut of 43 s then saturated them again, also after the clients had gone.
+The median node sent 4,500 control messages and 13 MB a second, and the rows of dimensions took more CPU time than that. These causes are inferred from the profiles and the code.
+
+| cause | fix |
+| --- | --- |
+| The cut had deferred the commits of all clients, and each took an origin. A cut in a request had grown to about 30 kB, and each reply to a round had a still larger frontier. A round asked all nodes if an owner was merely suspected. | It does so only if the owner is absent, or after four unanswered requests. While a publication is overdue, the repairs that send a frontier slow down by a factor of up to four, one for each 1,000 origins. |
+| The lookup of a round asked all nodes once in 30 s for each late writer, although it could not be complete. | It asks only that writer. |
+| A delay of the event loop counts as a pause, and starts another load of the directory. The replies to the previous load then lost their cursors, so each repeated up to 4,200 entries. | Their cursors count. A load for which no client waits keeps the rate limit. |
+
+With four sessions on each of 18 simulated nodes, and a round trip of 3 s from the heal on, all commits were visible within 24 s of the last write. **These fixes have not run on 300 machines.**
+
+`a_backlog_clears_at_the_speed_of_the_spare_bandwidth` failed with a first version that kept the cursor of every duplicate reply, which only changed the sizes of a few messages. Its catch-up usually takes 40 to 48 s, but one of six seeds
+took 56, 66 and 71 s in three builds, the first of them without any of these fixes. The limit is 69 s. That tail is unexplained, and an unrelated change can move it to the test's seed.
+
 ## Tests
 
 | test, with 30 simulated nodes unless stated | before | after |
@@ -36,8 +52,9 @@ The rounds of deferred commits take turns in asking all nodes, because each repl
 | `late_messages_hide_no_commit_and_cause_bounded_traffic`: every message takes 500 ms | still hidden after 40 s | visible while the delay lasts |
 | `lookups_during_a_region_cut_do_not_ask_all_nodes` | 13 times the usual messages | under 6 times |
 | `mirrors_leave_the_pushes_to_a_node_whose_replies_are_late`, 12 nodes | 2,407 pushes of mirrors | under 50 |
+| `late_directory_replies_do_not_repeat_their_clients`, 6 nodes | 96 kB in the first 5 s, and 119 kB in the next | under a quarter in the next |
 
-`overload_tests.rs` counts the probes and demands of one node of 300. The hedge delay has only a unit test of its rule.
+`overload_tests.rs` counts the probes, demands and requests for frontiers of one node of 300. The hedge delay has only a unit test of its rule.
 
 ## Cost
 

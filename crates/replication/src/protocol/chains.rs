@@ -64,8 +64,11 @@ impl Protocol {
             }
         }
         nodes.remove(&context.node);
-        chains.request_time =
-            context.now + compute_repetition_interval(REQUEST_INTERVAL, nodes.len());
+        chains.request_time = context.now
+            + context.scale_frontier_interval(compute_repetition_interval(
+                REQUEST_INTERVAL,
+                nodes.len(),
+            ));
         if nodes.is_empty() {
             return chains.pushed.clear();
         }

@@ -28,6 +28,10 @@ const TRANSFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits each kind of repeated request to 100 a second, in a cluster of any size.
 const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(10);
 
+/// While a publication is overdue, each this many origins add one interval between messages with a frontier.
+const ORIGINS_PER_INTERVAL: usize = 1000;
+const MAX_FRONTIER_INTERVAL_FACTOR: usize = 4;
+
 pub(super) struct Context {
     pub node: NodeId,
     pub open_origins: BTreeSet<OriginId>,
@@ -51,6 +55,8 @@ pub(super) struct Context {
     pub buffer_size: u64,
     /// The time between the end of a push and the publication of its commits.
     pub publication_delay: Duration,
+    /// The number of origins in this node's frontier.
+    pub origin_count: usize,
     pub random: Xoshiro256PlusPlus,
     pub actions: Vec<Action>,
     /// Messages from this node to itself.
@@ -86,6 +92,7 @@ impl Context {
             rate_limiter: RateLimiter::new(options),
             buffer_size: options.compute_buffer_size(),
             publication_delay: Duration::ZERO,
+            origin_count: 0,
             topology,
             random,
             actions: Vec::new(),
@@ -143,6 +150,14 @@ impl Context {
     pub fn start_aligned_timer(&mut self, period: Duration) -> Duration {
         let phase = Duration::from_nanos((self.now.as_nanos() % period.as_nanos()) as u64);
         self.start_timer(period - phase)
+    }
+
+    /// Scales the `interval` of a repair whose messages have a whole frontier. During a network partition each
+    /// client with deferred commits adds an origin, so that frontier is largest when all nodes repair at once.
+    pub fn scale_frontier_interval(&self, interval: Duration) -> Duration {
+        let factor =
+            self.origin_count.div_ceil(ORIGINS_PER_INTERVAL).clamp(1, MAX_FRONTIER_INTERVAL_FACTOR);
+        if self.peers.states.stall_starts.is_empty() { interval } else { interval * factor as u32 }
     }
 
     /// Returns an id for a request. It is random, so a reply to an earlier boot matches nothing.

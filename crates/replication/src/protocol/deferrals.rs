@@ -170,8 +170,8 @@ impl Deferrals {
             }
             let nodes: BTreeSet<_> = context.topology.list_nodes().collect();
             let limited_count = nodes.len().saturating_sub(MAX_UNLIMITED_NODE_COUNT);
-            self.broadcast_time =
-                context.now + compute_repetition_interval(Duration::ZERO, limited_count);
+            let interval = compute_repetition_interval(Duration::ZERO, limited_count);
+            self.broadcast_time = context.now + context.scale_frontier_interval(interval);
             round.broadcast_queue_time = None;
             round.ask_nodes(
                 context,
@@ -257,7 +257,6 @@ impl Round {
             return;
         }
         let exponent = self.request_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-        self.request_time = context.start_timer(compute_backoff(REQUEST_INTERVAL, exponent));
         (self.has_started, self.request_count) = (true, self.request_count.saturating_add(1));
         let (mut nodes, mut needs_broadcast) = (BTreeSet::new(), false);
         for &end in ends.iter().filter(|&&end| self.find_push_result(end, frontier).is_none()) {
@@ -278,6 +277,9 @@ impl Round {
                 needs_broadcast |= is_absent || exponent == MAX_BACKOFF_EXPONENT;
             }
         }
+        let interval =
+            compute_repetition_interval(compute_backoff(REQUEST_INTERVAL, exponent), nodes.len());
+        self.request_time = context.start_timer(context.scale_frontier_interval(interval));
         self.broadcast_queue_time =
             needs_broadcast.then(|| self.broadcast_queue_time.unwrap_or(context.now));
         self.ask_nodes(context, nodes, ends);

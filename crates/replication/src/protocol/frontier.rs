@@ -88,6 +88,10 @@ impl Frontier {
         self.find_index(origin).ok().map(|index| &self.0[index].1)
     }
 
+    pub(crate) fn count_origins(&self) -> usize {
+        self.0.len()
+    }
+
     fn find_index(&self, origin: OriginId) -> Result<usize, usize> {
         self.0.binary_search_by_key(&origin, |entry| entry.0)
     }

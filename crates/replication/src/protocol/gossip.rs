@@ -303,14 +303,14 @@ impl Gossiper {
         if self.reply_deadlines.extract_if(.., |_, time| context.is_due(*time)).count() > 0 {
             self.fast_exchange_count = EXCHANGE_SAMPLE_SIZE;
         }
-        if !context.is_due(self.last_exchange_time + self.get_exchange_interval()) {
+        if !context.is_due(self.last_exchange_time + self.get_exchange_interval(context)) {
             return;
         }
-        let is_idle = self.get_exchange_interval() == IDLE_EXCHANGE_INTERVAL;
+        let is_idle = self.get_exchange_interval(context) == IDLE_EXCHANGE_INTERVAL;
         self.is_successor_due = is_idle && !self.is_successor_due;
         (self.last_exchange_time, self.exchanged_version) = (context.now, self.frontier_version);
         self.fast_exchange_count = self.fast_exchange_count.saturating_sub(1);
-        context.start_timer(self.get_exchange_interval());
+        context.start_timer(self.get_exchange_interval(context));
         self.exchange_nodes.retain(|&node| !context.peers.is_down(node));
         if self.exchange_nodes.is_empty() {
             let nodes = context.peers.list_live_neighbors();
@@ -330,9 +330,9 @@ impl Gossiper {
         }
     }
 
-    fn get_exchange_interval(&self) -> Duration {
+    fn get_exchange_interval(&self, context: &Context) -> Duration {
         if self.fast_exchange_count > 0 {
-            FAST_EXCHANGE_INTERVAL
+            context.scale_frontier_interval(FAST_EXCHANGE_INTERVAL)
         } else if self.exchanged_version != self.frontier_version {
             BUSY_EXCHANGE_INTERVAL
         } else {

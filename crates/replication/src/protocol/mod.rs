@@ -436,6 +436,7 @@ impl Protocol {
         self.relay.advance_forwards(context);
         if self.compared_version != gossiper.get_frontier_version() {
             self.cut_waiters.invalidate_waiters();
+            context.origin_count = gossiper.get_frontier().count_origins();
             let held = replicas.get_held_vector(gossiper.get_frontier());
             gossiper.confirm_held_commits(context.node, &held);
             gossiper.forget_departed_nodes(context);

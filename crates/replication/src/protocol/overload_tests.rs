@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rumordb_types::{Layout, NodeId, VersionVector};
 
+use super::frontier::Entry;
+use super::message::Gossip;
 use super::{Action, Event, Lane, Message, Protocol, RecoveredState, Request, Time, Topology};
 use crate::LayoutState;
 
@@ -60,4 +63,23 @@ fn requests_of_a_read_that_lacks_all_origins_are_rate_limited() {
     assert!((100..=600).contains(&rate), "{rate} demands a second");
     let rate = compute_rate(&messages, |message| matches!(message, Message::SourceRequest { .. }));
     assert!((30..=120).contains(&rate), "{rate} requests for sources a second");
+}
+
+#[test]
+fn repairs_of_a_stalled_cluster_send_a_large_frontier_less_often() {
+    let [small_rate, large_rate] = [1, 12].map(|slot_count| {
+        let origins = (1..NODE_COUNT).cartesian_product(0..slot_count);
+        let origins = origins.map(|(node, slot)| Lane::Live.build_origin(NodeId(node), 1, slot));
+        let entries = origins.map(|origin| (origin, Entry { sequence: 1, ..Entry::default() }));
+        let (frontier, stalls) = (Arc::new(entries.collect()), [(NodeId(1), (1, Some(1)))].into());
+        let gossip = Message::Gossip(Gossip { frontier, stalls, ..Gossip::default() });
+        let mut events = Vec::from(
+            [(1..NODE_COUNT).map(NodeId).collect(), [].into()].map(Event::MembershipChanged),
+        );
+        events.push(Event::Message(NodeId(1), gossip));
+        compute_rate(&collect_messages(&mut start_protocol(), events), |message| {
+            matches!(message, Message::LastCommitsRequest | Message::GossipRequest { .. })
+        })
+    });
+    assert!(3 * large_rate < small_rate, "{small_rate} and {large_rate} requests a second");
 }

@@ -212,8 +212,8 @@ impl Protocol {
         if is_idle() || !context.is_due(state.round_time) {
             return;
         }
-        state.round_time =
-            context.start_timer(context.topology.get_gossip_interval().max(MIN_ROUND_INTERVAL));
+        let interval = context.topology.get_gossip_interval().max(MIN_ROUND_INTERVAL);
+        state.round_time = context.start_timer(context.scale_frontier_interval(interval));
         let retained = &mut checkpointer.retained;
         let choice = retained.get_choice();
         let is_overdue = self.recovery.is_ready()

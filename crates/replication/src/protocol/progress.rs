@@ -61,6 +61,7 @@ impl Protocol {
     pub(super) fn advance_progress_reports(&mut self) {
         let Self { context, progress_reporter: reporter, .. } = self;
         let interval = MIN_REPORT_INTERVAL.max(2 * context.topology.push_interval);
+        let interval = context.scale_frontier_interval(interval);
         let (versions, held) = (context.topology.versions, self.replicas.get_common_vector());
         if context.peers.states.backlogged.contains(context.node)
             && self.recovery.is_ready()

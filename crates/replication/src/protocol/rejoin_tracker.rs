@@ -159,8 +159,9 @@ impl RejoinTracker {
             due_nodes.sort_by_key(|(_, known)| known.queue_time);
             due_nodes.truncate(MAX_REQUEST_COUNT as usize);
             self.send_time = context.start_timer(RESEND_INTERVAL);
-            self.rate_limit_time =
-                context.now + RESEND_INTERVAL * due_nodes.len() as u32 / MAX_REQUEST_COUNT;
+            self.rate_limit_time = context.now
+                + context.scale_frontier_interval(RESEND_INTERVAL) * due_nodes.len() as u32
+                    / MAX_REQUEST_COUNT;
             for (&node, known) in due_nodes {
                 known.queue_time = context.now;
                 context.send_control_message(node, Message::LastCommitsRequest);

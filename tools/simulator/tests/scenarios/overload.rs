@@ -8,7 +8,9 @@ use rumordb_simulator::cluster::{Cluster, Traffic};
 use rumordb_simulator::history::BASKET;
 use rumordb_types::{ClientId, NodeId, VersionVector};
 
-use crate::support::{MILLISECOND, SECOND, start_cluster, wait_until_visible};
+use crate::support::{
+    FIRST, MILLISECOND, SECOND, start_cluster, start_with_failure_detector, wait_until_visible,
+};
 
 const NODE_COUNT: u16 = 30;
 const REGION_COUNT: u16 = 3;
@@ -134,4 +136,38 @@ fn lookups_during_a_region_cut_do_not_ask_all_nodes() {
     load.cluster.remove_faults();
     load.wait_until_all_visible(10 * SECOND);
     assert!(cut.client_message_count < 6 * normal.client_message_count, "{normal:?} {cut:?}");
+}
+
+#[test]
+fn deferred_commits_become_visible_after_a_heal_with_late_messages() {
+    let mut load = PooledLoad::start();
+    load.cluster.partition_nodes(&load.cluster.list_region_nodes("r0"));
+    load.run_writes(4 * SECOND);
+    load.cluster.remove_faults();
+    load.cluster.faults.message_delay = SECOND / 2;
+    load.run_writes(2 * SECOND);
+    load.wait_until_all_visible(40 * SECOND);
+}
+
+/// Each pause starts another load of the directory, before the replies to the previous one have arrived.
+#[test]
+fn late_directory_replies_do_not_repeat_their_clients() {
+    const CLIENT_COUNT: u64 = 1000;
+    let (mut cluster, _) = start_with_failure_detector(6, 1);
+    cluster.run_for(5 * SECOND);
+    for client in (0..CLIENT_COUNT).map(ClientId) {
+        cluster.send_request(NodeId(1), Request::AnnounceWriter(client));
+    }
+    cluster.run_for(SECOND);
+    cluster.faults.message_delay = 700 * MILLISECOND;
+    let [first, last] = [(); 2].map(|()| {
+        cluster.traffic = Traffic::default();
+        for _ in 0..5 {
+            cluster.pause_node(FIRST, SECOND / 2);
+            cluster.send_request(FIRST, Request::FetchPrecedingWrites(ClientId(CLIENT_COUNT)));
+            cluster.run_for(SECOND);
+        }
+        cluster.traffic.client_byte_count
+    });
+    assert!(4 * last < first, "{first} bytes at first, and then {last}");
 }

@@ -280,6 +280,12 @@ impl Directory {
             self.cursors.insert(node, cursor);
             self.unattributed_commits.insert(node, unattributed);
             self.leases.iter_mut().for_each(|leases| leases.add_lease(node, lease_end_time));
+        } else if self.unknown_nodes.contains_key(&node)
+            && let Some(known) =
+                self.cursors.get_mut(&node).filter(|known| cursor.follows_cursor(known))
+        {
+            // A later request has replaced this one. Without this cursor, each further reply would repeat the entries.
+            *known = cursor;
         }
     }
 
@@ -298,16 +304,21 @@ impl Directory {
         self.next_request_time = Duration::ZERO;
     }
 
-    /// Requests the clients of the unknown nodes. A load starts only for the `access` of a lookup.
+    /// Requests the clients of the unknown nodes. A load starts only for the `access` of a lookup. Unless
+    /// `is_awaited` says that a client waits for one, it also keeps the rate limit of the requests.
     pub fn advance_requests(
         &mut self,
         context: &mut Context,
         view: &View,
         overdue_nodes: &mut OverdueNodes,
-        access: Option<Access>,
+        (access, is_awaited): (Option<Access>, bool),
     ) {
         self.detect_pause(context);
-        self.advance_state(context, overdue_nodes, access);
+        let is_limited = self.state == State::Unloaded
+            && access.is_some()
+            && !is_awaited
+            && !context.is_due(self.next_request_time);
+        self.advance_state(context, overdue_nodes, access.filter(|_| !is_limited));
         if self.store_time.take_if(|time| context.is_due(*time)).is_some() {
             let writers = self.list_known_writers(context.now, |_, _| true);
             context.run_job(Lane::Live, Job::StoreWriters(writers));

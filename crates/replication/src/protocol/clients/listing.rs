@@ -23,6 +23,13 @@ pub struct DirectoryCursor {
     listed_nodes: NodeSet,
 }
 
+impl DirectoryCursor {
+    /// Returns whether the same process has returned this cursor after `other`.
+    pub(super) fn follows_cursor(&self, other: &Self) -> bool {
+        self.boot_id == other.boot_id && self.time > other.time
+    }
+}
+
 /// The part of a reply that depends on the cursor of its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientListing {

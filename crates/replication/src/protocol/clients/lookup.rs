@@ -249,8 +249,14 @@ impl Lookup {
             .filter(|search| {
                 context.now < search.expiry_time && search.is_writer_down == is_writer_down
             });
+        // An incomplete answer is of no use to a round. Other nodes can still know of the exit of a writer that is down.
+        if self.request == INTERNAL_REQUEST
+            && has_silent_mirror
+            && (search.is_some() || !is_writer_down)
+        {
+            return Vec::new();
+        }
         match search.filter(|_| has_silent_mirror) {
-            Some(_) if self.request == INTERNAL_REQUEST => Vec::new(),
             Some(search) => {
                 let mut nodes = directory.outages.list_likely_mirrors(context, writer);
                 nodes.extend(search.holders.iter().chain([&context.node]));

@@ -48,7 +48,7 @@ use self::routes::send_through_router;
 pub(super) use self::routes::{ClientRoutes, RoutedMessage};
 pub use self::table::ClientTable;
 pub(super) use self::table::EVERY_CLIENT;
-use super::context::Context;
+use super::context::{Context, INTERNAL_REQUEST};
 use super::{Bases, ClockReading, CompactCut, Message, RequestId, Response, View};
 use crate::ClientToken;
 
@@ -434,7 +434,8 @@ impl Clients {
         let has_access =
             |access: &Access| self.lookups.values().any(|lookup| lookup.access == *access);
         let access = [Access::Read, Access::Commit].into_iter().find(has_access);
-        directory.advance_requests(context, view, overdue_nodes, access);
+        let is_awaited = self.lookups.values().any(|lookup| lookup.request != INTERNAL_REQUEST);
+        directory.advance_requests(context, view, overdue_nodes, (access, is_awaited));
         self.lookups.values().for_each(|lookup| lookup.expire_requests(context, overdue_nodes));
         let is_finished = |&id: &u64, lookup: &mut Lookup| {
             lookup.send_requests(context, id, directory, overdue_nodes)
