@@ -31,11 +31,14 @@ def start_shop(start_cluster):
         ),
         "VACUUM",
     )
+    # A segment's file exists before queries use it. A log is removed only after its blocks have been replaced.
+    log_paths = list(cluster.directory.glob("n*/storage/*.log"))
     wait_until(
-        lambda: len(list(cluster.directory.glob("n*/storage/*.segment"))) > SEGMENT_COUNT,
+        lambda: not any(path.exists() for path in log_paths),
         120,
-        "compaction has written the items and all sales",
+        "compaction has replaced the blocks of the items and of all sales",
     )
+    assert len(list(cluster.directory.glob("n*/storage/*.segment"))) > SEGMENT_COUNT
     return cluster
 
 
