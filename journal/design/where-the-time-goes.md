@@ -171,3 +171,8 @@ So the collapse under writes is gone, and the warm median is at eight times its 
 - **The commits of n4 fell behind** throughout the first 265 s, by up to 34 s, although its log reported only one slow write. The cause is unknown.
 - My guess from the third run was wrong for that run: its requests at the owners had stopped growing, and its load was 12,000 to 18,000 control messages a second at each node. I had not compared the counters that I had fetched.
 - The dashboard mix, 1,000 queries a second and a restart of all nodes did not run, because the cluster had collapsed.
+
+## Fifth run: the heal
+
+The second collapse did not repeat on 39 local nodes, and the causes of [its replication side](../bugs/cluster/collapse-under-writes.md) and of [its lost histories](../bugs/limits/histories-lost-after-a-heal.md) are partly inferred.
+It grows with the numbers of nodes and origins, so only 300 machines can show whether the fixes suffice. This run asks that with the full write rate and all items, but with 6e9 sales, which load in a fifth of the time.
