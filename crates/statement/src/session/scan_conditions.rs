@@ -95,8 +95,22 @@ impl RowCondition for ScanCondition {
 
 /// Returns whether a [`ScanCondition`] of `table` has the whole predicate of `filter`.
 pub(super) fn has_only_row_conditions(filter: &Filter, table: TableId) -> bool {
-    measure_row_expression(&filter.predicate, MAX_CONDITION_BYTE_COUNT).is_some()
-        && resolve_columns(&filter.predicate, &filter.input, table).is_some()
+    let is_resolved = |conjunct| resolve_columns(conjunct, &filter.input, table).is_some();
+    let mut byte_count = measure_row_expression(&filter.predicate, MAX_CONDITION_BYTE_COUNT);
+    // The filters below share `MAX_CONDITION_BYTE_COUNT` with this one.
+    let _ = filter.input.apply_with_subqueries(|node| {
+        if let LogicalPlan::Filter(lower) = node
+            && resolve_columns(&lower.predicate, &lower.input, table).is_some()
+        {
+            byte_count = byte_count.and_then(|sum| {
+                Some(
+                    sum + measure_row_expression(&lower.predicate, MAX_CONDITION_BYTE_COUNT - sum)?,
+                )
+            });
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    byte_count.is_some() && split_conjunction(&filter.predicate).into_iter().all(is_resolved)
 }
 
 /// Returns the size of `expression`, unless that exceeds `max_byte_count` or it reads more than one row.

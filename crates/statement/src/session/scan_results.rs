@@ -198,6 +198,10 @@ fn match_union(
         return None;
     }
     for (branch, _) in branches {
+        // The rows of the other inputs conceal that a cross join has returned none.
+        if branch.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).ok()? {
+            return None;
+        }
         let sources = list_result_sources(branch, schema, true);
         columns.retain(|&column| {
             sources.iter().any(|found| found.0 == column && found.1.has_each_row)
