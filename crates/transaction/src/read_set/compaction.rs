@@ -44,8 +44,9 @@ impl ReadSet {
 
     /// Turns the returned values into merged queries, if they have over `max_row_count` rows.
     fn merge_returned_rows(&mut self, max_row_count: usize) {
-        let (selections, rows) =
-            (&mut self.selections, self.returned_rows.take_rows(max_row_count));
+        let selections = &mut self.selections;
+        let has_schema = |table| selections.find_selected_schema(table).is_some();
+        let rows = self.returned_rows.take_rows(max_row_count, has_schema);
         let rows = rows.into_iter().into_group_map_by(|(row, ..)| row.0);
         for (table, rows) in rows {
             let Some(schema) = selections.find_selected_schema(table).cloned() else { continue };
@@ -60,6 +61,7 @@ impl ReadSet {
                 selections.evicted_reads.add_read(table, Some(&[key_hash]), &selection);
             }
         }
+        selections.evicted_reads.record_compaction();
     }
 }
 
@@ -82,6 +84,7 @@ impl Selections {
             self.evict_scan(0);
         }
         self.evict_lookups(lookup_count);
+        self.evicted_reads.record_compaction();
         self.lookups.shrink_to_fit();
         self.keyed_scans.shrink_to_fit();
     }

@@ -101,7 +101,7 @@ impl Selections {
             return Some(self.writes.extend_cut(VersionVector::clone(&selection.cut)));
         }
         let (mut is_readable, max_count) = (true, MAX_ENTRY_COUNT + 1);
-        let can_exempt_inserts = reader.is_version_common(9) && !is_till_cut(current_cut);
+        let can_exempt_inserts = can_exempt_inserts(reader, current_cut);
         let mut named_cuts = HashMap::<_, &VersionVector>::new();
         let mut remaining_groups = &groups[..];
         while !remaining_groups.is_empty() {
@@ -278,6 +278,8 @@ impl Selections {
                 if set_value.is_some_and(|value| !source.cut.contains_commit(value.commit)) {
                     return true;
                 }
+                // The budget must not remove a conflict, so a value that cannot be compared counts as changed.
+                let is_compacted = self.evicted_reads.is_compacted(source);
                 match (&selected, old_row, source.values.has_found_row()) {
                     (Ok(_), Some(old_row), _) => {
                         let expected = steps.try_fold(old_row[index].clone(), |value, step| {
@@ -286,6 +288,12 @@ impl Selections {
                         expected.is_none_or(|expected| Some(&expected) != current)
                     }
                     (Ok(SelectedRows { is_complete: false, .. }), None, _) => true,
+                    (Err(_), ..) if is_compacted => true,
+                    (Ok(_), None, _)
+                        if is_compacted && !can_exempt_inserts(reader, current_cut) =>
+                    {
+                        current.is_some()
+                    }
                     (Ok(_), None, _) | (Err(_), _, Some(false)) => {
                         // The row can be newer than the cut of a merged query, and older than one of its parts.
                         let is_merged = self.evicted_reads.contains_selection(source);
@@ -372,6 +380,11 @@ impl Selections {
         };
         Ok(SelectedRows { rows: rows.0, is_complete, _reservation: rows.1 })
     }
+}
+
+/// Returns whether a commit at `cut` can name a value that only the updates since its row's insert have changed.
+fn can_exempt_inserts(reader: &impl RowReader, cut: &VersionVector) -> bool {
+    reader.is_version_common(9) && !is_till_cut(cut)
 }
 
 /// Returns what `step` makes of `value` in `column`, if that is known.

@@ -25,6 +25,8 @@ struct MergedRead {
     selection: Selection,
     /// The key hashes of the selected rows. `None` stands for all.
     filter: Option<Vec<u64>>,
+    /// Whether the memory budget has forced a merge, which discards the value hashes even of recent queries.
+    is_compacted: bool,
 }
 
 impl EvictedReads {
@@ -44,6 +46,7 @@ impl EvictedReads {
                 ..selection.clone()
             },
             filter: key_hashes.map(|_| vec![0; WORD_COUNT]),
+            is_compacted: false,
         });
         read.selection.time = read.selection.time.max(selection.time);
         if !read.selection.values.includes_columns(&selection.values) {
@@ -73,12 +76,13 @@ impl EvictedReads {
         read.selection.table = target;
         if let Some(other) = self.0.insert(target, read) {
             self.add_read(target, None, &other.selection);
+            self.0.entry(target).and_modify(|read| read.is_compacted |= other.is_compacted);
         }
     }
 
     /// Returns the merged query of the table of `row`, if that may have selected it.
     pub fn find_selection(&self, (table, key_hash): RowId) -> Option<&Selection> {
-        let MergedRead { selection, filter } = self.0.get(&table)?;
+        let MergedRead { selection, filter, .. } = self.0.get(&table)?;
         let has_bits =
             |words: &Vec<u64>| list_bits(key_hash).all(|(index, mask)| words[index] & mask != 0);
         filter.as_ref().is_none_or(has_bits).then_some(selection)
@@ -87,6 +91,16 @@ impl EvictedReads {
     /// Returns whether `selection` is one of the merged queries.
     pub fn contains_selection(&self, selection: &Selection) -> bool {
         self.0.get(&selection.table).is_some_and(|read| std::ptr::eq(&read.selection, selection))
+    }
+
+    /// Records that the memory budget has forced queries into the merged ones.
+    pub fn record_compaction(&mut self) {
+        self.0.values_mut().for_each(|read| read.is_compacted = true);
+    }
+
+    /// Returns whether `selection` is a merged query that existed at a [`Self::record_compaction`].
+    pub fn is_compacted(&self, selection: &Selection) -> bool {
+        self.contains_selection(selection) && self.0[&selection.table].is_compacted
     }
 
     pub fn measure_size(&self) -> usize {

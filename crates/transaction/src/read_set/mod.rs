@@ -196,7 +196,7 @@ impl ReadSet {
             self.returned_rows.record_query(id, &access);
         }
         if !selections.is_statement_writing || !matches!(access, Access::Aggregation(_)) {
-            selections.record_table(table);
+            selections.record_table(table, &self.returned_rows);
         }
         if is_table_written {
             // A query of a row that its transaction has inserted reads no cut.

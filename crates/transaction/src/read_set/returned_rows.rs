@@ -163,6 +163,11 @@ impl ReturnedRows {
         self.rows.get(&row).is_some_and(|values| !values.is_empty())
     }
 
+    /// Iterates over the table of each row.
+    pub fn list_table_ids(&self) -> impl Iterator<Item = TableId> {
+        self.rows.keys().map(|row| row.0)
+    }
+
     /// Iterates over the scans that may have returned those rows again, oldest first.
     pub fn list_scans(&self) -> impl Iterator<Item = (TableId, &Arc<ScannedKeys>)> {
         self.scans.iter().map(|(table, keys, _)| (*table, keys))
@@ -184,22 +189,21 @@ impl ReturnedRows {
             + scan_sizes.chain(cut_sizes).sum::<usize>()
     }
 
-    /// Forgets the later scans. If there are over `max_count` rows, removes them, and returns each with its columns
-    /// and the cut that the first of their commits has read.
+    /// Forgets the later scans. If there are over `max_count` rows, removes those whose table `is_removable`,
+    /// and returns each with its columns and the cut that the first of their commits has read.
     pub fn take_rows(
         &mut self,
         max_count: usize,
+        is_removable: impl Fn(TableId) -> bool,
     ) -> Vec<(RowId, Vec<ColumnId>, Arc<VersionVector>)> {
         for row in self.rows.keys().copied().collect_vec() {
             self.remove_outdated_values(row);
         }
         self.scans = VecDeque::new();
         self.rows.retain(|_, values| !values.is_empty());
-        let rows = if self.rows.len() > max_count {
-            std::mem::take(&mut self.rows)
-        } else {
-            HashMap::new()
-        };
+        let exceeds_limit = self.rows.len() > max_count;
+        let rows =
+            self.rows.extract_if(|row, _| exceeds_limit && is_removable(row.0)).collect_vec();
         self.rows.shrink_to_fit();
         let cuts =
             self.commits.iter().map(|commit| Arc::new(commit.read_cut.clone())).collect_vec();
@@ -360,7 +364,7 @@ impl ReadSet {
     /// Records that the current statement has written `table`, so that its `RETURNING` values can follow a copy of it.
     pub fn record_returning_table(&mut self, transaction: &Transaction, table: &CatalogTable) {
         if !transaction.returned_row_uses.statement_rows.is_empty() {
-            self.selections.record_table(table);
+            self.selections.record_table(table, &self.returned_rows);
         }
     }
 

@@ -50,13 +50,13 @@ pub(super) struct CopySource {
 }
 
 impl Selections {
-    /// Records that a query has read `table`.
-    pub fn record_table(&mut self, table: &CatalogTable) {
+    /// Records that a query has read `table`. The tables of `returned_rows` stay recorded.
+    pub fn record_table(&mut self, table: &CatalogTable, returned_rows: &ReturnedRows) {
         let mut tables = self.selected_tables.iter_mut();
         match tables.rfind(|found| found.schema.id == table.schema.id && found.name == table.name) {
             Some(found) => found.schema.clone_from(&table.schema),
             None => {
-                self.prune_tables();
+                self.prune_tables(returned_rows);
                 let CatalogTable { name, privilege_id, schema, .. } = table;
                 let (name, privilege_id, schema) = (name.clone(), *privilege_id, schema.clone());
                 let is_replaced_by_session = false;
@@ -70,10 +70,11 @@ impl Selections {
         }
     }
 
-    fn prune_tables(&mut self) {
+    fn prune_tables(&mut self, returned_rows: &ReturnedRows) {
         if self.selected_tables.len() >= MIN_PRUNED_TABLE_COUNT {
             let selections = self.list_row_selections().chain(self.latest_scans.values());
-            let ids = selections.map(|selection| selection.table);
+            let ids =
+                selections.map(|selection| selection.table).chain(returned_rows.list_table_ids());
             let ids: HashSet<_> =
                 ids.chain(self.deferred_queries.iter().map(|query| query.0)).collect();
             self.selected_tables.retain(|table| ids.contains(&table.schema.id));
@@ -234,7 +235,7 @@ impl Selections {
         });
         self.copy_sources.entry(target_id).or_default().append(&mut sources);
         self.selected_tables.retain(|found| found.schema.id != source_id);
-        self.record_table(table);
+        self.record_table(table, returned_rows);
     }
 
     /// Iterates over the selected generations of the table with `privilege_id`, oldest first.
