@@ -9,8 +9,9 @@ ran queries for 20 s and checked only the serving replicas. On a busy machine, a
 the test killed `n3`, and only the serving replica starts the maintenance of a standby.
 
 The first guess was a regression of 00e47c96 or e04f36e3. With four clusters on one core, however, ce749f5a and eaa43619 both
-scanned those rows in 4 of 4 runs. `start_warm_cluster` now also waits until each node has one partial aggregate for each replica.
-Under the same load, eaa43619 then passed 8 of 8 runs.
+scanned those rows in 4 of 4 runs. `start_warm_cluster` now also waits until each node has a partial aggregate for each segment file.
+Under the same load, eaa43619 then passed 8 of 8 runs. A first version waited for three on each node, which was wrong: a load that
+pauses leaves up to four segments in a replica.
 
 ## A merge that was not installed
 

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import psycopg
 from support.cluster import fetch_rows, fetch_value, wait_until
+from support.large_views import wait_until_blocks_are_merged
 from support.metrics import fetch_metric
 
 QUERY = "SELECT s.store_id, sum(s.quantity * i.price) FROM sales s JOIN items i USING (item_id) GROUP BY 1"
@@ -13,7 +14,6 @@ QUERY = "SELECT s.store_id, sum(s.quantity * i.price) FROM sales s JOIN items i 
 MAX_SCANNED_ROW_COUNT = 20_000
 # A build of all partial aggregates scans twice this many rows. Compaction may rewrite a quarter of them.
 MAX_REBUILT_ROW_COUNT = 1_000_000
-REPLICAS_PER_NODE = 3
 UNIFORM_ITEM_ID = "1 + n % 100000"
 # The items up to 3,000 have about five sales each.
 SKEWED_ITEM_ID = "CASE WHEN n % 128 = 0 THEN 1 + n / 128 % 3000 ELSE 3001 + n % 5000 END"
@@ -67,18 +67,19 @@ def start_warm_cluster(start_cluster):
         scanned_row_count = count_scanned_rows(analyst)
         time.sleep(1)
     assert scanned_row_count <= MAX_SCANNED_ROW_COUNT, "the set-up has built no partial aggregates"
+    wait_until_blocks_are_merged(cluster)
+
+    def is_node_warm(index):
+        # Only the segments of the sales are large enough for files. A slow load leaves more of them.
+        segment_count = len(list(cluster.directory.glob(f"n{index}/storage/*.segment")))
+        return fetch_metric(cluster, index, "partial_aggregates") == segment_count
+
+    def are_all_replicas_warm():
+        is_served = count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT
+        return is_served and all(map(is_node_warm, range(len(cluster.nodes))))
 
     # A standby builds with a low priority, after its own compaction, and only while the serving replica is up.
-    def has_warm_standbys():
-        counts = [
-            fetch_metric(cluster, index, "partial_aggregates")
-            for index in range(len(cluster.nodes))
-        ]
-        return count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT and set(counts) == {
-            REPLICAS_PER_NODE
-        }
-
-    wait_until(has_warm_standbys, 120, "each replica has the partial aggregate of its one segment")
+    wait_until(are_all_replicas_warm, 120, "each segment of each replica has a partial aggregate")
     return cluster
 
 

@@ -31,15 +31,19 @@ def start_shop(start_cluster):
         ),
         "VACUUM",
     )
-    # A segment's file exists before queries use it. A log is removed only after its blocks have been replaced.
+    wait_until_blocks_are_merged(cluster)
+    assert len(list(cluster.directory.glob("n*/storage/*.segment"))) > SEGMENT_COUNT
+    return cluster
+
+
+def wait_until_blocks_are_merged(cluster):
+    """Wait for the removal of the current logs. The file of a segment exists earlier, before queries use it."""
     log_paths = list(cluster.directory.glob("n*/storage/*.log"))
     wait_until(
         lambda: not any(path.exists() for path in log_paths),
         120,
-        "compaction has replaced the blocks of the items and of all sales",
+        "compaction has replaced all blocks in the logs",
     )
-    assert len(list(cluster.directory.glob("n*/storage/*.segment"))) > SEGMENT_COUNT
-    return cluster
 
 
 def count_scanned_rows(connection, query):
