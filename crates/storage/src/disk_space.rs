@@ -90,6 +90,14 @@ impl Storage {
         self.files.measure_space().is_none_or(|space| is_space_ample(space, byte_count))
     }
 
+    /// Returns whether `byte_count` more bytes leave the reserve free, and room for a log and its checkpoint.
+    pub(crate) fn has_space_beside_commits(&self, byte_count: u64) -> bool {
+        self.files.measure_space().is_none_or(|space| {
+            let reserve = space.compute_reserve();
+            space.free_byte_count >= reserve + 2 * (reserve / LOG_RESERVE_DIVISOR) + byte_count
+        })
+    }
+
     /// Fails unless `byte_count` more bytes of a merge leave room for the checkpoint that frees its inputs.
     pub(crate) fn check_merge_space(&self, byte_count: u64) -> SqlResult<()> {
         let Some(space) = self.files.measure_space() else { return Ok(()) };

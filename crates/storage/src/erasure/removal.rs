@@ -159,12 +159,23 @@ impl Storage {
     fn merge_blocks_of_erased_logs(&self) -> SqlResult<bool> {
         let (file_number, policy) =
             (self.writer.lock().erasure_file_number, self.build_merge_policy());
-        let merge = self.state.load().list_tables().find_map(|(replica, table)| {
-            let inputs = policy.choose_blocks_before(table, file_number)?;
-            let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
-            self.check_merge_space(byte_count).ok()?;
-            Some((replica.partition.id, table.schema.id, table.discarded.clone(), inputs))
-        });
+        let state = self.state.load_full();
+        let choose_merge = |file_number| {
+            state.list_tables().find_map(|(replica, table)| {
+                let inputs = policy.choose_blocks_before(table, file_number)?;
+                let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
+                self.has_space_beside_commits(byte_count).then(|| {
+                    (replica.partition.id, table.schema.id, table.discarded.clone(), inputs)
+                })
+            })
+        };
+        let segments = state.list_tables().flat_map(|(_, table)| &table.segments);
+        let oldest_log = segments.filter_map(|segment| segment.find_log_number()).min();
+        // If all logs do not fit at once, the checkpoint that removes the oldest makes room for the next.
+        let merge = oldest_log
+            .filter(|&number| number < file_number)
+            .and_then(|number| choose_merge(file_number).or_else(|| choose_merge(number + 1)));
+        drop(state);
         let Some((partition, id, discarded, inputs)) = merge else { return Ok(false) };
         self.run_background_merge(partition, id, inputs, Omission::Commits(discarded.as_ref()))?;
         self.erasure_progress.add_step();
