@@ -1,0 +1,42 @@
+"""The disk of a node hangs while that node commits a table copy."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from pathlib import Path
+
+import pytest
+from support.cluster import fetch_rows
+from support.connections import capture_error
+from support.disk_faults import freeze_disk, needs_loop_devices
+from support.large_writes import connect_client, publish_writes
+from support.network_faults import delay_region_links
+
+ROUND_TRIP_SECONDS = 0.2
+
+
+@needs_loop_devices
+@pytest.mark.xfail_cases(
+    "hung_disk", strict=False, raises=AssertionError, reason="the copy applies after the fence ends"
+)
+@pytest.mark.parametrize("is_disk_hung", [True, False], ids=["hung_disk", "control"])
+def test_insert_beside_a_copying_node_with_a_hung_disk_stays(
+    start_cluster, mount_disk, is_disk_hung
+):
+    cluster = start_cluster(memory_mib=256)
+    directory = mount_disk(cluster, 0)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, quantity int)")
+    migrator, writer = connect_client(cluster, 0), connect_client(cluster, 1)
+    time.sleep(3)  # No node is suspected after the restart.
+    with delay_region_links(cluster, ROUND_TRIP_SECONDS), ThreadPoolExecutor() as pool:
+        copy = pool.submit(capture_error, migrator, "ALTER TABLE sales ALTER quantity SET NOT NULL")
+        # n0 stores its own fence two round trips before it writes the commit to its log.
+        while not Path(directory, "fences").exists() and not copy.done():
+            time.sleep(0.002)
+        time.sleep(ROUND_TRIP_SECONDS / 2)
+        with freeze_disk(directory) if is_disk_hung else nullcontext():
+            writer.execute("INSERT INTO sales VALUES (1, 1)")
+        copy.result()
+        publish_writes(migrator, writer)
+        assert fetch_rows(writer, "SELECT kind FROM system.conflicts") == []
+        assert fetch_rows(writer, "SELECT id FROM sales") == [(1,)]
