@@ -26,7 +26,6 @@ impl Catalog {
                 kind,
                 lost_values,
                 winning_values,
-                restored_row: None,
             }));
         };
         for table in self.list_tables() {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnType, SqlError, SqlResult, SqlState, TableId, Value};
+use crate::{ColumnType, SqlError, SqlResult, SqlState, Value};
 
 /// A row of `system.conflicts`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,10 +22,6 @@ pub struct Conflict {
     pub lost_values: Vec<ConflictValue>,
     /// The values that the row had afterwards. Empty if there was no row.
     pub winning_values: Vec<ConflictValue>,
-    /// The generation and the key of the row with which it is erased, if a restore has loaded it. Only the
-    /// archive stores this.
-    #[serde(skip)]
-    pub restored_row: Option<(TableId, Vec<Value>)>,
 }
 
 /// One column's value in a [`Conflict`].

@@ -8,11 +8,10 @@
 
 **Fix.** A conflict of over 15 MiB is omitted with a warning that names its file. Release 0.3.0 restored no conflicts.
 
-A restored conflict also names the generation and the key of its row, in trailing bytes that earlier releases ignore. The sweep of an erasure omits it once that key has a deletion, and `VACUUM` does not warn while the row exists.
-A conflict with a removal, such as `dropped_table` or `missing_row`, names no row, because a deletion does not erase it in the original cluster either.
+**Failed attempt.** Commit fad3866b linked each restored conflict to the row with its key in the table of its name, and the sweep of an erasure omitted it once that key had a deletion.
+An independent test (by a model) showed that this also linked the conflict of a dropped or truncated table to a later row with the same key. `VACUUM` then returned without a warning while the conflict held
+the values of a removed row, and the erasure of the new row removed that conflict. A false report of erasure is worse than a needless warning, so the link was removed.
 
-**Cost.** An erasure reads the row of each restored conflict. A backup does not say from which generation a conflict is, so one from before a `TRUNCATE` is erased with a later row of the same key.
+**Open.** A backup must record whether each conflict belongs to the current generation of its table. With that, the link of fad3866b would be correct, but an expiry would still keep the conflict. `VACUUM` warns, and deleting the conflict erases it.
 
-**Open.** An expiry does not remove a restored conflict, and `VACUUM` then warns. A row that is missing without a deletion may also be one of a truncated table, whose conflict must stay.
-
-**Tests.** `tools/test_restored_conflict_limits.py`, where the expiry is an expected failure.
+**Tests.** `tools/test_restored_conflict_limits.py`, with four expected failures, and `tools/test_restored_conflicts_of_removed_tables.py` for the attempt.

@@ -48,6 +48,12 @@ def connect_to_customers(start_cluster, tmp_path, is_restored):
     return cluster.connect()
 
 
+@pytest.mark.xfail_cases(
+    "restored",
+    strict=True,
+    raises=AssertionError,
+    reason="an erasure does not remove a restored conflict",
+)
 @pytest.mark.parametrize("is_restored", [True, False], ids=["restored", "control"])
 def test_erasure_removes_the_conflict_of_its_row(start_cluster, tmp_path, is_restored):
     connection = connect_to_customers(start_cluster, tmp_path, is_restored)
@@ -56,6 +62,12 @@ def test_erasure_removes_the_conflict_of_its_row(start_cluster, tmp_path, is_res
     assert fetch_rows(connection, "TABLE system.conflicts") == []
 
 
+@pytest.mark.xfail_cases(
+    "restored",
+    strict=True,
+    raises=AssertionError,
+    reason="a restored conflict counts as one of a removed row",
+)
 @pytest.mark.parametrize("is_restored", [True, False], ids=["restored", "control"])
 def test_vacuum_does_not_warn_about_the_conflict_of_a_live_row(
     start_cluster, tmp_path, is_restored
@@ -67,6 +79,7 @@ def test_vacuum_does_not_warn_about_the_conflict_of_a_live_row(
     assert warnings == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored conflict names no row")
 def test_erasures_remove_only_the_restored_conflicts_of_deleted_rows(start_cluster, tmp_path):
     source, cluster = start_cluster(1), start_cluster(4)
     secrets = [os.urandom(24).hex() for _ in range(3)]

@@ -10,7 +10,6 @@ use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
 use rumordb_catalog::build_internal_schema;
-use rumordb_types::error::build_corruption_error;
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
     ColumnType, Distribution, Mutation, MutationBody, Operation, PartitionId, SqlError, SqlResult,
@@ -19,7 +18,7 @@ use rumordb_types::{
 
 use super::search::ConflictVisitor;
 use super::{Conflict, ConflictFilter, build_deletion_row, parse_conflict_id};
-use crate::encoding::{append_encoding, decode_value, encode_value};
+use crate::encoding::{decode_value, encode_value};
 use crate::replica::Replica;
 use crate::storage::Storage;
 
@@ -44,19 +43,6 @@ pub static ARCHIVE_SCHEMA: LazyLock<Arc<TableSchema>> = LazyLock::new(|| {
 /// Returns the key of the conflict `id` in the archive.
 pub(super) fn build_archive_key(id: u128) -> Vec<Value> {
     build_deletion_row(id)
-}
-
-/// Encodes `conflict`, followed by its restored row, which earlier releases ignore.
-pub(super) fn encode_conflict(conflict: &Conflict) -> Vec<u8> {
-    conflict.restored_row.iter().fold(encode_value(conflict), append_encoding)
-}
-
-fn decode_conflict(bytes: &[u8]) -> SqlResult<Conflict> {
-    const DESCRIPTION: &str = "an archived conflict";
-    let (conflict, rest) = postcard::take_from_bytes(bytes)
-        .map_err(|error| build_corruption_error(DESCRIPTION, error))?;
-    let restored_row = (!rest.is_empty()).then(|| decode_value(rest, DESCRIPTION)).transpose()?;
-    Ok(Conflict { restored_row, ..conflict })
 }
 
 pub(super) fn build_archive_mutation(
@@ -94,7 +80,7 @@ pub(super) fn commit_in_parts(
     };
     visit_conflicts(&mut |conflicts| {
         for conflict in conflicts {
-            let bytes = encode_conflict(&conflict);
+            let bytes = encode_value(&conflict);
             byte_count += bytes.len();
             if byte_count > COMMIT_BYTE_COUNT {
                 byte_count = bytes.len();
@@ -128,7 +114,7 @@ pub(super) fn visit_archived_conflicts(
         Ok(())
     })?;
     let parse_row = |row: Vec<Value>| match row.last() {
-        Some(Value::Bytes(bytes)) => decode_conflict(bytes),
+        Some(Value::Bytes(bytes)) => decode_value(bytes, "an archived conflict"),
         _ => Err(SqlError::internal("a row of the archive has no conflict")),
     };
     for keys in &keys.into_iter().chunks(BATCH_CONFLICT_COUNT) {

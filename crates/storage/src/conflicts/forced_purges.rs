@@ -4,7 +4,7 @@
 use rumordb_types::hash::hash_key;
 use rumordb_types::{ColumnType, Mutation, Operation, SqlResult, Value, VersionVector};
 
-use super::archive::{build_archive_key, build_archive_mutation, encode_conflict};
+use super::archive::{build_archive_key, build_archive_mutation};
 use super::{Conflict, ConflictValue, format_id, parse_conflict_id};
 use crate::encoding::encode_value;
 use crate::replay::ConflictKind;
@@ -34,7 +34,6 @@ pub fn build_forced_purge_conflicts(
             kind: ConflictKind::ForcedPurge,
             lost_values: values.to_vec(),
             winning_values: Vec::new(),
-            restored_row: None,
         }
     };
     let conflicts = Vec::from_iter(table_names.iter().map(build_conflict));
@@ -45,7 +44,7 @@ pub fn build_forced_purge_conflicts(
 pub fn build_conflict_copies(conflicts: &[Conflict]) -> SqlResult<Option<Mutation>> {
     let build_operation = |conflict: &Conflict| {
         let mut row = build_archive_key(parse_conflict_id(&conflict.id)?);
-        row.push(Value::Bytes(encode_conflict(conflict)));
+        row.push(Value::Bytes(encode_value(conflict)));
         Ok(Operation::Insert { row })
     };
     let operations = conflicts.iter().map(build_operation).collect::<SqlResult<Vec<_>>>()?;

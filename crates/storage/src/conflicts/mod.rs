@@ -12,7 +12,6 @@ pub(crate) mod forced_purges;
 pub(crate) mod hidden_values;
 mod late_rows;
 mod operation_id;
-pub(crate) mod restored_rows;
 pub(crate) mod search;
 mod skipped_writes;
 pub(crate) mod sweep;

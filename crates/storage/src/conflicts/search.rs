@@ -466,7 +466,6 @@ impl<'a> ConflictSearch<'a> {
             kind: conflict.kind,
             lost_values: name_values(schema, conflict.lost_values),
             winning_values: name_values(schema, conflict.winning_values),
-            restored_row: None,
         })
     }
 }

@@ -6,7 +6,7 @@
 //! | generation | it is swept if | the copies |
 //! | --- | --- | --- |
 //! | one that has ended | it stores a write without a listed conflict, or has a marker | its listed conflicts |
-//! | the archive | it stores a deleted conflict, or a restored one of a deleted row | the other conflicts |
+//! | the archive | it stores a deleted conflict | the other conflicts |
 //! | the markers | one belongs to an ended generation | those of the generations that are not swept |
 //! | the deleted conflicts | `VACUUM FULL` runs | the ids of the conflicts that a replay still finds |
 //!
@@ -20,7 +20,6 @@ use rumordb_catalog::Catalog;
 use rumordb_types::{Mutation, PartitionId, Seals, SqlResult, TableId, VersionVector};
 
 use super::archive::{ARCHIVE_TABLE_ID, commit_in_parts, visit_archived_conflicts};
-use super::restored_rows::{RowState, find_row_states};
 use super::search::erased_writes::ErasureReport;
 use super::search::{ConflictSearch, ConflictVisitor, Scope};
 use super::{
@@ -80,9 +79,8 @@ impl<'a> SweepPreparation<'a> {
             report.has_deleted_conflicts = ids.has_rows_outside(&VersionVector::default())?;
         }
         visit_archived_conflicts(replica, cut, &ConflictFilter::default(), |copies| {
-            let (stored_count, listed) = (copies.len(), self.select_kept_copies(copies)?);
-            let without_row = listed.iter().filter(|(_, row)| *row == RowState::Missing);
-            without_row.for_each(|(copy, _)| report.add_kept_conflict(copy));
+            let (stored_count, listed) = (copies.len(), self.omit_deleted_conflicts(copies)?);
+            listed.iter().for_each(|copy| report.add_kept_conflict(copy));
             report
                 .swept_generations
                 .extend((listed.len() < stored_count).then_some(ARCHIVE_TABLE_ID));
@@ -118,13 +116,6 @@ impl<'a> SweepPreparation<'a> {
 
     fn omit_deleted_conflicts(&self, conflicts: Vec<Conflict>) -> SqlResult<Vec<Conflict>> {
         omit_conflicts(conflicts, self.deleted_conflicts.as_ref())
-    }
-
-    /// Returns those of the archived `copies` that stay after the erasure, each with the state of its restored row.
-    fn select_kept_copies(&self, copies: Vec<Conflict>) -> SqlResult<Vec<(Conflict, RowState)>> {
-        let listed = self.omit_deleted_conflicts(copies)?;
-        let states = find_row_states(self.replica, self.cut, &self.catalog, &listed)?;
-        Ok(listed.into_iter().zip(states).filter(|(_, row)| *row != RowState::Deleted).collect())
     }
 
     /// Returns `table` as it is after the erasure.
@@ -166,13 +157,10 @@ impl<'a> SweepPreparation<'a> {
         visit_copies: &mut ConflictVisitor,
     ) -> SqlResult<()> {
         let (replica, cut) = (self.replica, self.cut);
-        if generations.contains(&ARCHIVE_TABLE_ID) {
-            visit_archived_conflicts(replica, cut, &ConflictFilter::default(), |copies| {
-                let kept = self.select_kept_copies(copies)?.into_iter();
-                visit_copies(kept.map(|(copy, _)| copy).collect())
-            })?;
-        }
         let mut visit_stored = |conflicts| visit_copies(self.omit_deleted_conflicts(conflicts)?);
+        if generations.contains(&ARCHIVE_TABLE_ID) {
+            visit_archived_conflicts(replica, cut, &ConflictFilter::default(), &mut visit_stored)?;
+        }
         for id in generations.iter().filter(|id| !is_internal_table(**id)) {
             if let Some((table, seen)) = replica.tables.get(id).zip(self.catalog.find_drop(*id)) {
                 replica.check_conflicts_are_stored(table, cut, self.seals, &self.catalog)?;

@@ -3,17 +3,13 @@
 use std::borrow::Cow;
 
 use itertools::Itertools;
-use rumordb_catalog::Catalog;
 use rumordb_sql::{format_value, list_json_fields, parse_text, unquote_json};
-use rumordb_storage::{Conflict, ConflictValue, build_conflict_copies, link_restored_conflict};
+use rumordb_storage::{Conflict, ConflictValue, build_conflict_copies};
 use rumordb_types::schema::MAX_NUMERIC_PRECISION;
-use rumordb_types::{ColumnType, Mutation, SqlError, SqlResult, SqlState, TableSchema, Value};
+use rumordb_types::{ColumnType, Mutation, SqlError, SqlResult, SqlState, Value};
 
 /// Returns the write that archives the conflicts with the columns `rows`. Repeating it changes nothing.
-pub(super) fn build_conflict_restoration(
-    catalog: &Catalog,
-    rows: Vec<[String; 6]>,
-) -> SqlResult<Option<Mutation>> {
+pub(super) fn build_conflict_restoration(rows: Vec<[String; 6]>) -> SqlResult<Option<Mutation>> {
     let parse_row = |[id, table_name, key, kind, lost_values, winning_values]: [String; 6]| {
         let variant = kind.split('_').flat_map(|word| {
             let mut letters = word.chars();
@@ -25,34 +21,16 @@ pub(super) fn build_conflict_restoration(
                 format!("invalid kind of conflict \"{kind}\""),
             )
         })?;
-        let mut conflict = Conflict {
+        Ok(Conflict {
             primary_key: parse_values(&key)?,
             lost_values: parse_values(&lost_values)?,
             winning_values: parse_values(&winning_values)?,
             id,
             table_name,
             kind,
-            restored_row: None,
-        };
-        if let Some(table) = catalog.find_table(&conflict.table_name)
-            && let Some(key) = parse_key(&table.schema, &key)
-        {
-            link_restored_conflict(&mut conflict, &table.schema, key);
-        }
-        Ok(conflict)
+        })
     };
     build_conflict_copies(&rows.into_iter().map(parse_row).collect::<SqlResult<Vec<_>>>()?)
-}
-
-/// Returns the primary key of `schema` in the JSON object `json`, if that has one.
-fn parse_key(schema: &TableSchema, json: &str) -> Option<Vec<Value>> {
-    let fields = list_json_fields(json).ok()?;
-    let parse_column = |&index: &usize| {
-        let column = &schema.columns[index];
-        let (_, json) = fields.iter().find(|(name, _)| *name == column.name)?;
-        parse_text(column.column_type, &unquote_json(json).ok()??).ok()
-    };
-    schema.primary_key.iter().map(parse_column).collect()
 }
 
 /// Parses the JSON object `json`. Each value gets a type whose text is that of the JSON.

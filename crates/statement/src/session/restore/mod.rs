@@ -31,9 +31,7 @@ impl Session {
         };
         let mut dump = self.node.run_planning(parse_dump).await?;
         let rows = std::mem::take(&mut dump.conflicts);
-        let catalog = self.snapshot.catalog.clone();
-        let build_mutation = move || build_conflict_restoration(&catalog, rows);
-        if let Some(mutation) = self.node.run_planning(build_mutation).await? {
+        if let Some(mutation) = self.node.run_planning(|| build_conflict_restoration(rows)).await? {
             self.transaction.writes.add_mutation(&self.node, mutation)?;
         }
         for name in &dump.schemas {
