@@ -159,6 +159,7 @@ The CPU shares of the load and of the first execution are those up to the 90%.
 | 3 a second, a region cut off for 43 s | 135 | 0.16 s | 24 s | 27 s | 9% | 7% | 10% | 4% | 70% |
 | from its heal on | 210 | **179 failed** | | | 17% | 34% | 32% | 15% | 2% |
 
+All 1,705 answers that `rumordb-bench verify` checked were exact, among them the 31 that succeeded around the heal. It took four core-hours, and I omitted the phase of 300 a second.
 So the collapse under writes is gone, and the warm median is at eight times its limit. Commits had a median of 37 ms and a p99 of 189 ms before the faults, and were visible after a median of 1.6 s.
 
 ### What failed in the fourth run
