@@ -19,7 +19,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [A VACUUM lists the lost update of an expired row again](expired-conflict-returns-with-vacuum.md)
 - [An expiry with a new bound and an old cut](expiry-at-an-old-cut.md)
 - [A failed transaction kept dropped rows on disk](failed-transaction-keeps-rows.md)
-- [No fix: a forced purge loses the rows that a cut-off node has published by a rename](forced-purge-beside-a-rename.md)
+- [A forced purge loses the rows that a cut-off node has published by a rename (open)](forced-purge-beside-a-rename.md)
 - [One full disk stops all expiry](full-disk-stops-expiry.md)
 - [One hung disk blocked `wait_until_visible` at every node](hung-disk-blocks-visibility-wait.md)
 - [One hung disk stalled queries for 120 s](hung-disk-stalls-reads.md)
@@ -32,6 +32,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [The order of the keys in `lost_values` depends on the replica](order-of-lost-values.md)
 - [A pause of 5 s failed an open transaction](paused-transaction-loses-its-cut.md)
 - [The policy of one of two equal creations expired the rows of the other](policy-of-a-concurrent-create-table.md)
+- [A query of a replicated table failed when its node started a repair](query-at-the-start-of-a-repair.md)
 - [A node that missed an erasure fails queries while it catches up](query-refused-after-missed-erasure.md)
 - [One irreparable segment stopped the repair of all others](repair-stops-at-one-segment.md)
 - [The recycle bin lost a table while logs awaited their removal](recycle-bin-purged-for-transient-files.md)

@@ -48,6 +48,7 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [An increment that could not read its row rounded or overflowed its amount](rounded-amount-of-an-increment.md)
 - [Open: a scan's condition ignores the writes of its transaction](scan-condition-ignores-own-writes.md)
 - [Open: scans of another table hide a lost update](scans-of-another-table-hide-a-lost-update.md)
+- [A scan that returned no rows hid a lost update](scans-without-rows-hide-lost-updates.md)
 - [A write from a row that was selected before a reload had no conflict](selection-before-a-reload.md)
 - [A conditional update stores a skipped write for each absent key](skipped-writes-of-key-combinations.md)
 - [Increments and keys depended on their spelling](spelling-of-increments.md)
