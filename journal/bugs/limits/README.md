@@ -11,6 +11,7 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [Small queries took gigabytes while they were planned](expanding-plans.md)
 - [The first price changes multiplied the work of full machines](first-price-changes-multiplied-the-work.md)
 - [Updates of one growing row took a node past its memory limit](growing-row-exceeds-the-memory-limit.md)
+- [The histories of wide dimension rows took nodes past their memory limit](histories-exceeded-the-memory-limit.md)
 - [The histories did not answer after a heal](histories-lost-after-a-heal.md)
 - [Idle HTTP connections made a node refuse writes](idle-http-connections.md)
 - [Resident memory that no query held](idle-resident-memory.md)

@@ -18,6 +18,7 @@ use super::gather::{OwnerResponse, hash_keys, read_keys};
 use super::protocol::{
     KeyedRow, RowRequest, TableRequest, VectorDifference, decode_range, encode_range,
 };
+use super::table_history::MAX_BYTE_COUNT;
 use crate::wire::{build_protocol_error, decode_message};
 
 /// Takes a role and an encoded request, and returns [`EncodedHistories`] or an error.
@@ -27,6 +28,8 @@ pub(super) const HISTORY_PROTOCOL_VERSION: u8 = 9;
 /// The limit on the changed keys of a table. A request for the rows at one cut serves more.
 const MAX_CHANGED_KEY_COUNT: usize = 2048;
 const MIN_CHANGED_KEY_LIMIT_PER_PARTITION: usize = 256;
+/// A response omits a table whose histories exceed [`MAX_BYTE_COUNT`], or one partition's share of it.
+const MIN_BYTE_LIMIT_PER_PARTITION: usize = 1 << 20;
 
 pub(super) struct HistoryResponse {
     /// The cuts among which only the changed keys differ.
@@ -50,6 +53,12 @@ pub(super) struct TableHistories {
 pub(super) struct EncodedHistories {
     range: [VectorDifference; 2],
     tables: Vec<TableHistories>,
+}
+
+impl TableHistories {
+    fn estimate_size(&self) -> usize {
+        self.changed_keys.iter().map(|(_, history)| history.estimate_size()).sum()
+    }
 }
 
 impl HistoryResponse {
@@ -98,6 +107,7 @@ impl OwnerResponse for HistoryResponse {
         }
         let max_key_count =
             (MAX_CHANGED_KEY_COUNT / partition_count).max(MIN_CHANGED_KEY_LIMIT_PER_PARTITION);
+        let max_byte_count = (MAX_BYTE_COUNT / partition_count).max(MIN_BYTE_LIMIT_PER_PARTITION);
         let (mut ranges, mut tables) = (Vec::new(), Vec::new());
         let mut read_table = |TableRequest { schema, keys }: &TableRequest| -> SqlResult<_> {
             let histories = storage.read_histories(*partition, schema, floor, max_key_count)?;
@@ -115,7 +125,8 @@ impl OwnerResponse for HistoryResponse {
             match read_table(table) {
                 // The rows of a dropped table are gone, which must not fail the other tables.
                 Err(error) if error.state == SqlState::DATA_UNAVAILABLE => {}
-                histories => tables.extend(histories?),
+                histories => tables
+                    .extend(histories?.filter(|table| table.estimate_size() <= max_byte_count)),
             }
         }
         let range = ranges.into_iter().reduce(CutRange::intersect_range);
@@ -128,6 +139,9 @@ impl OwnerResponse for HistoryResponse {
         let mut parts = tables.into_iter().flatten().into_group_map_by(|part| part.table);
         let merge_table = |TableRequest { schema, .. }: &TableRequest| {
             let parts = parts.remove(&schema.id).filter(|parts| parts.len() == ranges.len())?;
+            if parts.iter().map(TableHistories::estimate_size).sum::<usize>() > MAX_BYTE_COUNT {
+                return None;
+            }
             let (mut changed_keys, mut requested_rows) = (Vec::new(), Vec::new());
             for part in parts {
                 changed_keys.extend(Arc::unwrap_or_clone(part.changed_keys));

@@ -20,7 +20,7 @@ const COMMIT_RETENTION_PERIOD: Duration = Duration::from_secs(120);
 const KEY_RETENTION_PERIOD: Duration = Duration::from_secs(3);
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger history raises its floor sooner.
-const MAX_BYTE_COUNT: usize = 8 << 20;
+pub(super) const MAX_BYTE_COUNT: usize = 8 << 20;
 
 pub(super) struct TableHistory {
     /// The columns of each row.
