@@ -177,3 +177,15 @@ So the collapse under writes is gone, and the warm median is at eight times its 
 
 The second collapse did not repeat on 39 local nodes, and the causes of [its replication side](../bugs/cluster/collapse-under-writes.md) and of [its lost histories](../bugs/limits/histories-lost-after-a-heal.md) are partly inferred.
 It grows with the numbers of nodes and origins, so only 300 machines can show whether the fixes suffice. This run asks that with the full write rate and all items, but with 6e9 sales, which load in a fifth of the time.
+
+Commit 0f24d66b ran once, for 105 core-hours, at three queries a second. All 510 answers were exact, no write failed, and each region sustained its 20,000 rows a second with a commit p99 of 142 to 165 ms.
+
+| phase | queries | median | maximum |
+| --- | --: | --: | --: |
+| the first 45 s of writes and price changes | 135 | 0.19 s | 2.6 s |
+| 45 s, in which a region was cut off for 43 s from the eighth second on | 135 | 0.15 s | 2.3 s |
+| the 30 s with the heal | 90 | 0.16 s | 4.2 s |
+| the next 50 s | 150 | 0.15 s | 1.9 s |
+
+The three nodes that I read had no lag 14 s after the heal, and had asked the owners at most once. **This does not show that the full size is fixed:** each machine had an eighth of the sales, no other fault preceded the cut,
+and commit a042a5a4 never ran at this size. The final [limit on the bytes of a history](../bugs/limits/histories-exceeded-the-memory-limit.md) came after this run.
