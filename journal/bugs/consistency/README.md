@@ -48,3 +48,4 @@ These entries cover session tokens, clients without one, staleness notices and c
 - [After a write by key, a transaction's queries omitted the session's void write](void-commit-unreported-after-a-write-by-key.md)
 - [`SHOW` after an unused `SET LOCAL` token lacked the client's writes](show-after-an-unused-local-token.md)
 - [A statement that read no row kept an unreadable `SET LOCAL` token](unread-cut-kept-a-local-token.md)
+- [A session listed a table, and its next query did not find it](listed-table-was-undefined.md)

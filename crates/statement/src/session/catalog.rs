@@ -99,7 +99,12 @@ impl Session {
                     answer.map_err(|cause| build_lag_error(&error.message, &cause))?;
                     CatalogSource::Cut
                 }
-                CatalogSource::Exhausted => return Ok(false),
+                CatalogSource::Exhausted => {
+                    if !Box::pin(self.wait_for_listed_ddl(error)).await? {
+                        return Ok(false);
+                    }
+                    CatalogSource::Local
+                }
             };
             is_retry_allowed = true;
         }

@@ -3,14 +3,21 @@
 //! In a transaction block, a query of the catalog is a read like any other, so it fixes the cut. It must also
 //! succeed while no cut is readable, and show a writer the tables whose DDL no cut can include before a heal.
 //! It then lists the newest catalog, and a later read fails if its cut has other relations.
+//!
+//! The newest catalog can also be ahead of the cut of the session's next query. If that query needs a name
+//! which the session has listed and the cut lacks, it waits for a later cut.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use itertools::Itertools;
 use rumordb_catalog::{Catalog, CatalogTable};
+use rumordb_replication::ReadDeadline;
 use rumordb_types::{SqlError, SqlResult, SqlState, VersionVector};
 
 use super::Session;
 use super::cut::ReadKind;
+use super::missing_ddl::subtract_vector;
 use crate::system::fetch_catalog_version;
 
 impl Session {
@@ -64,6 +71,42 @@ impl Session {
         self.scope.listed_catalog = None;
         self.record_read(read_plan.cut, read_plan.notices, read_plan.completeness);
         Ok(())
+    }
+
+    /// Returns the commits of the definitions of `relations` that the session has listed, if `cut` lacks any.
+    pub(super) fn find_unreadable_listed_ddl(
+        &self,
+        relations: &[Arc<CatalogTable>],
+        cut: &VersionVector,
+    ) -> Option<VersionVector> {
+        let mut commits: VersionVector =
+            relations.iter().flat_map(|table| table.creation.vector.iter()).collect();
+        commits.meet(&self.token_catalog.cumulative_listed_version);
+        Some(subtract_vector(&commits, cut)).filter(|commits| !commits.is_empty())
+    }
+
+    /// Returns whether listed DDL may define the unknown name in `cause`, once a cut can include that DDL.
+    /// Fails with SQLSTATE 58R01 at the deadline. The token does not change, so other tables stay readable.
+    pub(super) async fn wait_for_listed_ddl(&mut self, cause: &SqlError) -> SqlResult<bool> {
+        let commits = self.snapshot.unreadable_listed_ddl.take();
+        let Some(commits) = commits.filter(|_| self.transaction.cut.is_none()) else {
+            return Ok(false);
+        };
+        let deadline = Instant::now() + self.snapshot.deadline.limit_timeout(ReadDeadline::TIMEOUT);
+        while !self.wait_for_readable_cut(|cut| cut.covers(&commits)).await {
+            if Instant::now() >= deadline {
+                let nodes = commits.iter().map(|(origin, _)| origin.get_node()).unique();
+                let message = format!(
+                    "{} at the readable cut, which lacks DDL that this session has listed: \
+                     commits of {} are not readable yet",
+                    cause.message,
+                    self.format_node_names(&nodes.collect_vec())
+                );
+                return Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message));
+            }
+        }
+        self.snapshot.reset_name_resolution();
+        Ok(true)
     }
 }
 

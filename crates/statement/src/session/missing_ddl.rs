@@ -258,6 +258,6 @@ impl Session {
 }
 
 /// Returns the entries of `vector` that `known` does not cover.
-fn subtract_vector(vector: &VersionVector, known: &VersionVector) -> VersionVector {
+pub(super) fn subtract_vector(vector: &VersionVector, known: &VersionVector) -> VersionVector {
     vector.iter().filter(|&(origin, sequence)| known.get_sequence(origin) < sequence).collect()
 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use rumordb_catalog::Catalog;
 use rumordb_replication::ReadDeadline;
-use rumordb_types::{RetryReason, SqlError};
+use rumordb_types::{RetryReason, SqlError, VersionVector};
 
 use super::Session;
 use super::scan_results::ResultRecipient;
@@ -23,6 +23,8 @@ pub(super) struct Snapshot {
     /// The catalog at the cut, once the statement has read a name whose newest DDL that cut lacks.
     pub restricted_catalog: Option<Arc<Catalog>>,
     pub catalog_source: CatalogSource,
+    /// The commits with DDL on the statement's relations that the session has listed, if `restricted_catalog` lacks any.
+    pub unreadable_listed_ddl: Option<VersionVector>,
     /// When the statement stops waiting for unavailable data.
     pub deadline: ReadDeadline,
     /// Whether the statement has checked that no regressed commit has a row of its missing keys.
@@ -49,6 +51,7 @@ impl Snapshot {
     /// Lets the next attempt of the statement resolve its names from the start.
     pub fn reset_name_resolution(&mut self) {
         (self.restricted_catalog, self.catalog_source) = Default::default();
+        self.unreadable_listed_ddl = None;
     }
 }
 
@@ -59,6 +62,7 @@ impl Session {
             catalog: self.snapshot.catalog.clone(),
             restricted_catalog: None,
             catalog_source: CatalogSource::Local,
+            unreadable_listed_ddl: None,
             deadline: ReadDeadline::new(Instant::now()),
             has_checked_regressed_rows: false,
             avoids_own_node: false,

@@ -30,6 +30,8 @@ pub(super) struct TokenCatalog {
     pub has_listed_definitions: bool,
     /// The versions of the catalogs whose relations queries have listed, since the token was last shown.
     listed_version: VersionVector,
+    /// The same since the start of the session.
+    pub cumulative_listed_version: VersionVector,
 }
 
 impl TokenCatalog {
@@ -94,6 +96,7 @@ impl Session {
         if self.transaction.cut.is_none() {
             let catalog = self.get_committed_catalog();
             self.token_catalog.listed_version.join(catalog.get_version());
+            self.token_catalog.cumulative_listed_version.join(catalog.get_version());
             self.scope.listed_catalog.get_or_insert(catalog);
         }
     }

@@ -153,6 +153,7 @@ impl Session {
         }
         let cut = self.predict_cut();
         let Some(table) = find_unreadable(&cut) else { return Ok(()) };
+        self.snapshot.unreadable_listed_ddl = self.find_unreadable_listed_ddl(relations, &cut);
         let catalog = Box::pin(self.build_catalog_at_cut(cut)).await?;
         if self.transaction.cut.is_some()
             && let Some(table) = relations.iter().find(|table| {
