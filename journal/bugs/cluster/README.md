@@ -85,3 +85,4 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [A node on a new disk used the conflict rules of the previous release](new-disk-uses-earlier-rules.md)
 - [A node of the previous release joined an upgraded cluster, and conflicts disappeared](previous-release-joins-after-an-upgrade.md)
 - [Two nodes with an outdated layout completed an upgrade early](two-outdated-nodes-complete-an-upgrade.md)
+- [The store threads of a test died without failing it](store-threads-of-a-test-died-unnoticed.md)

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from urllib.parse import urlparse
 
+import psycopg
 import pytest
 from support.cluster import fetch_rows, fetch_value
 from support.connections import capture_error, connect_with_token, pass_token
@@ -72,7 +73,8 @@ def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
     """Insert 25 baskets of 20 rows a second at each node. Yield {store id: acknowledgement times}.
 
     Each store has its own role, and one connection to the node `store_id % node_count`.
-    With `baskets_per_lookup`, it selects one of its rows by key after that many baskets.
+    With `baskets_per_lookup`, it selects one of its rows by key after that many baskets. That lookup may fail with 58R01,
+    because a replica behind a saturated link can stop making progress. Any other error or a wrong row fails the test.
     """
     store_ids = range(stores_per_node * cluster.node_count)
     cluster.create_roles("analyst", *(f"store_{store_id}" for store_id in store_ids))
@@ -94,29 +96,26 @@ def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
             )
             acknowledgement_times[store_id].append(time.monotonic())
             if baskets_per_lookup and generator.randrange(baskets_per_lookup) == 0:
-                assert (
-                    fetch_value(
-                        connection, "SELECT store_id FROM sales WHERE sale_id = %s", [first_id]
-                    )
-                    == store_id
-                )
+                query = "SELECT store_id FROM sales WHERE sale_id = %s"
+                try:
+                    assert fetch_value(connection, query, [first_id]) == store_id
+                except psycopg.Error as error:
+                    if error.sqlstate != "58R01":
+                        raise
+                    print(f"lookup of store_id={store_id}: {error}")
 
-    threads = [
-        threading.Thread(
-            target=insert_baskets,
-            args=(store_id, cluster.connect(store_id % cluster.node_count, f"store_{store_id}")),
-        )
+    connections = [
+        cluster.connect(store_id % cluster.node_count, f"store_{store_id}")
         for store_id in store_ids
     ]
-    for thread in threads:
-        thread.start()
-    try:
-        time.sleep(3)
-        yield acknowledgement_times
-    finally:
-        is_stopped.set()
-        for thread in threads:
-            thread.join()
+    with ThreadPoolExecutor(len(store_ids)) as pool:
+        results = pool.map(insert_baskets, store_ids, connections)
+        try:
+            time.sleep(3)
+            yield acknowledgement_times
+        finally:
+            is_stopped.set()
+        list(results)
 
 
 def assert_staleness_outside_r0_is_bounded(
