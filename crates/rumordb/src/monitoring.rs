@@ -135,6 +135,11 @@ impl Collector for NodeCollector {
                 "1 while commits are acknowledged without a copy in another region",
                 u64::from(replication.get_view().lacks_remote_mirror),
             ),
+            (
+                "pending_merges",
+                "Tables of each replica whose compaction has not finished",
+                replication.get_storage().count_pending_merges() as u64,
+            ),
             ("running_queries", "Queries with state on this node", self.0.count_queries() as u64),
             (
                 "partial_aggregates",

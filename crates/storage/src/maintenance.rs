@@ -110,6 +110,12 @@ impl Storage {
             .any(|(_, table)| policy.has_backlog(table) || !table.deferred_keys.is_empty())
     }
 
+    /// Returns the number of tables, once for each replica, whose segments will be merged without a further write.
+    pub fn count_pending_merges(&self) -> usize {
+        let (state, policy) = (self.state.load_full(), self.build_merge_policy());
+        state.list_tables().filter(|(_, table)| policy.has_pending_merge(table)).count()
+    }
+
     /// Performs the merges that the tables of `partition` need and that cost little.
     pub(crate) fn run_foreground_merges(
         &self,

@@ -67,6 +67,12 @@ impl MergePolicy {
         })
     }
 
+    /// Returns whether a merge is due or running, or becomes due without a further write.
+    pub fn has_pending_merge(self, table: &Table) -> bool {
+        // Every delay has elapsed at the time `u64::MAX`.
+        table.needs_resolution(0) || self.choose_background_merge(table, u64::MAX).is_some()
+    }
+
     /// Returns a merge of blocks in the logs before the file `file_number`, which cannot wait for a pause of the load.
     pub fn choose_blocks_before(self, table: &Table, file_number: u64) -> Option<MergeInputs> {
         let is_selected = |segment: &Arc<StoredSegment>| {

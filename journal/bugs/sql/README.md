@@ -72,7 +72,7 @@ These entries cover wrong or refused query results.
 - [A subquery in the aggregate of a subquery fails or has the wrong level](subquery-in-correlated-aggregate.md)
 - [A subquery with a lateral join counted as correlated](subquery-with-a-lateral-join-counted-as-correlated.md)
 - [Valid view options and DROP OWNED were syntax errors](syntax-errors-of-view-options.md)
-- [Two tests of partial aggregates started before the state that they assume](tests-of-partial-aggregates-started-too-early.md)
+- [Tests of partial aggregates started before the state that they assume](tests-of-partial-aggregates-started-too-early.md)
 - [References to a correlated WITH query choose different ties](ties-in-correlated-with-query.md)
 - [Some timestamps were read in the wrong time zone](timestamp-input-zone.md)
 - [A repeated parameter got the type of the wrong use](type-of-a-repeated-parameter.md)

@@ -1,6 +1,6 @@
-# Two tests of partial aggregates started before the state that they assume
+# Tests of partial aggregates started before the state that they assume
 
-The full CI found both on a busy machine. Both causes were in the preparation, and no assertion has changed.
+The full CI found the first two on a busy machine. Both causes were in the preparation, and no assertion has changed.
 
 ## A cold standby
 
@@ -23,3 +23,15 @@ without the slopes of all keys.
 `start_shop` now waits until the logs of the load are removed, which follows the last merge and takes about 1 s more. The scan
 occurred in 4 of 40 runs before, and in none of 200 afterwards. The other tests of `sql/test_first_price_changes.py` and
 `sql/test_first_execution.py` have the same preparation, and passed 64 of 64 runs.
+
+## The common cause
+
+CI then failed in `test_floating_point_group_key_keeps_partial_aggregates_after_a_change`, where one query of five scanned all 2,000,000 rows. Loaded rows are blocks in the storage log, and a background thread merges
+them from 1 s after the load. `VACUUM` does not wait for that. On an idle machine, the merge ended after 1.3 s, one query scanned all rows, and `discarded_aggregates_total{reason="segment_removed"}` rose by 2.
+That thread has a low priority, so on a busy machine the same happens during any later assertion. The product behaves as documented, and the preparations were wrong.
+
+They had five substitutes for the end of compaction: a sleep, a `VACUUM`, a median of five runs, the number of files and the removal of the logs. The last one misses the further merges after a load that has paused.
+No file shows whether such a merge is due, so the metric `pending_merges` now asks the merge policy.
+
+`wait_for_compaction` waits for equal replicas, for that metric and for a checkpoint. `wait_for_standby_aggregates` replaces the fixed times for standbys. Each test that asserts on one execution with
+partial aggregates uses them, except those that poll for it. No limit has changed, and the median is now a maximum.

@@ -6,6 +6,7 @@ from datetime import date
 import psycopg
 import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value
+from support.compaction import wait_for_compaction
 from support.loading import back_up_and_restore
 
 SALE_COUNT = 600_000
@@ -50,6 +51,7 @@ def test_view_is_current_and_reads_kept_aggregates(start_cluster):
         "INSERT INTO stores SELECT id, 'r' || id % 2 FROM generate_series(0, 9) id",
         f"INSERT INTO sales SELECT id, id % 10, 2 FROM generate_series(1, {SALE_COUNT}) id",
     )
+    wait_for_compaction(cluster)
     connection, half = cluster.connect(), SALE_COUNT // 2
     [notice] = run_with_notices(connection, f"CREATE MATERIALIZED VIEW totals AS {TOTALS_QUERY}")
     assert 'is always current, and no snapshot; the nodes can keep aggregates of "sales"' in notice

@@ -19,6 +19,7 @@ from support.cluster import (
     run_admin_at_node,
     wait_until,
 )
+from support.compaction import wait_for_compaction, wait_for_standby_aggregates
 from support.connections import get_sqlstate
 from support.large_writes import connect_client
 from support.node_states import wait_for_down_count
@@ -176,7 +177,7 @@ def check_standby_aggregates(start_cluster, is_grown):
         dashboard.execute(
             f"INSERT INTO sales SELECT id, id % 10, 1 FROM generate_series({first_id}, {first_id + 499_999}) id"
         )
-    time.sleep(12)
+    wait_for_compaction(cluster)
 
     def count_scanned_rows():
         dashboard.execute("SELECT store_id, sum(quantity) FROM sales GROUP BY 1")
@@ -186,7 +187,7 @@ def check_standby_aggregates(start_cluster, is_grown):
         dashboard.execute("INSERT INTO sales VALUES (%s, 1, 1)", [-sale_id])
         count_scanned_rows()
         time.sleep(1.5)
-    assert count_scanned_rows() < 1000
+    wait_for_standby_aggregates(cluster, lambda: count_scanned_rows() < 1000)
 
     cluster.kill_nodes(4)
     wait_for_down_count(dashboard, 1)

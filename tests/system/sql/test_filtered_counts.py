@@ -1,6 +1,7 @@
 """The partial aggregates of a count that depends on a dimension."""
 
 from support.cluster import fetch_rows, fetch_value
+from support.compaction import wait_for_compaction
 
 
 def assert_aggregate_is_kept(cluster, aggregate, expected_value):
@@ -10,6 +11,7 @@ def assert_aggregate_is_kept(cluster, aggregate, expected_value):
         "CREATE TABLE sales (sale_id bigint PRIMARY KEY, item_id int, store_id int)",
         "INSERT INTO sales SELECT i, i % 1000, i / 1000 % 10 FROM generate_series(0, 999999) i",
     )
+    wait_for_compaction(cluster)
     connection = cluster.connect(prepare_threshold=None)
     scanned_row_counts = []
     for _ in range(12):

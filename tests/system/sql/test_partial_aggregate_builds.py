@@ -1,9 +1,9 @@
 """Which queries get partial aggregates, and which ones share them."""
 
 import time
-from statistics import median
 
 from support.cluster import fetch_rows, fetch_value, read_panic_messages, run_rumordb
+from support.compaction import wait_for_compaction, wait_for_standby_aggregates
 
 SALE_COUNT = 2_000_000
 
@@ -25,6 +25,7 @@ def create_sales_tables(cluster):
         f"INSERT INTO sales SELECT n, n % {ITEM_COUNT}, n % 7, n % 5 + 1 FROM generate_series(1, {SALE_COUNT}) n",
         "VACUUM",
     )
+    wait_for_compaction(cluster)
 
 
 def add_nodes(cluster, node_count):
@@ -38,10 +39,7 @@ def count_scanned_rows(connection):
 
 
 def assert_partial_aggregates_serve_query(cluster, query):
-    """Run `query` 8 times on unchanged tables. No run may panic, and most of the last five must scan under a tenth of `sales`.
-
-    A compaction of the loaded rows can make any one run build again.
-    """
+    """Run `query` 8 times on unchanged tables. No run may panic, and the last five must scan under a tenth of `sales`."""
     connection = cluster.connect()
     scanned_row_counts, results = [], []
     for _ in range(8):
@@ -51,7 +49,7 @@ def assert_partial_aggregates_serve_query(cluster, query):
     connection.execute("SET rumordb.partial_aggregates = off")
     assert results == [sorted(fetch_rows(connection, query))] * len(results)
     panic_messages = read_panic_messages(cluster.directory / "logs")
-    assert not panic_messages and median(scanned_row_counts[-5:]) < MAX_SCANNED_ROW_COUNT, (
+    assert not panic_messages and max(scanned_row_counts[-5:]) < MAX_SCANNED_ROW_COUNT, (
         f"{scanned_row_counts=}, {panic_messages[:1]=}"
     )
 
@@ -64,9 +62,12 @@ def assert_standby_replicas_have_partial_aggregates(cluster):
     while time.monotonic() < deadline:
         time.sleep(1)
         assert fetch_rows(connection, REVENUE_QUERY) == expected_rows
-    assert count_scanned_rows(connection) < MAX_SCANNED_ROW_COUNT, (
-        "the serving replicas have no partial aggregates"
-    )
+
+    def is_query_served():
+        assert fetch_rows(connection, REVENUE_QUERY) == expected_rows
+        return count_scanned_rows(connection) < MAX_SCANNED_ROW_COUNT
+
+    wait_for_standby_aggregates(cluster, is_query_served)
     cluster.kill_nodes(1)
     time.sleep(5)
     assert fetch_rows(connection, REVENUE_QUERY) == expected_rows

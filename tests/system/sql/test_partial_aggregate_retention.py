@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import psycopg
 from support.cluster import fetch_rows, fetch_value, wait_until
-from support.large_views import wait_until_blocks_are_merged
+from support.compaction import wait_for_compaction, wait_for_standby_aggregates
 from support.metrics import fetch_metric
 
 QUERY = "SELECT s.store_id, sum(s.quantity * i.price) FROM sales s JOIN items i USING (item_id) GROUP BY 1"
@@ -56,6 +56,7 @@ def start_cold_cluster(start_cluster, node_count=6, item_id=UNIFORM_ITEM_ID):
             for start in range(0, 2_000_000, 500_000)
         ),
     )
+    wait_for_compaction(cluster)
     return cluster
 
 
@@ -64,22 +65,11 @@ def start_warm_cluster(start_cluster):
     cluster = start_cold_cluster(start_cluster)
     analyst = connect_client(cluster)
     for _ in range(20):
-        scanned_row_count = count_scanned_rows(analyst)
+        count_scanned_rows(analyst)
         time.sleep(1)
-    assert scanned_row_count <= MAX_SCANNED_ROW_COUNT, "the set-up has built no partial aggregates"
-    wait_until_blocks_are_merged(cluster)
-
-    def is_node_warm(index):
-        # Only the segments of the sales are large enough for files. A slow load leaves more of them.
-        segment_count = len(list(cluster.directory.glob(f"n{index}/storage/*.segment")))
-        return fetch_metric(cluster, index, "partial_aggregates") == segment_count
-
-    def are_all_replicas_warm():
-        is_served = count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT
-        return is_served and all(map(is_node_warm, range(len(cluster.nodes))))
-
-    # A standby builds with a low priority, after its own compaction, and only while the serving replica is up.
-    wait_until(are_all_replicas_warm, 120, "each segment of each replica has a partial aggregate")
+    wait_for_standby_aggregates(
+        cluster, lambda: count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT
+    )
     return cluster
 
 
@@ -133,9 +123,6 @@ def test_partial_aggregates_survive_an_unused_column_control(start_cluster):
 def start_warm_node(start_cluster, item_id=UNIFORM_ITEM_ID):
     """Return one node that has the partial aggregates of QUERY, and a connection to it."""
     cluster = start_cold_cluster(start_cluster, node_count=1, item_id=item_id)
-    cluster.run_statements("VACUUM")
-    time.sleep(5)
-    cluster.run_statements("VACUUM")
     analyst = connect_client(cluster)
     wait_until(lambda: count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT, 60)
     return cluster, analyst

@@ -10,6 +10,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value, wait_until
+from support.compaction import wait_for_compaction
 from support.connections import connect_with_token, run_until_visible
 from support.erasure import find_files, run_vacuum
 from support.network_faults import heal_cluster, partition_cluster
@@ -249,7 +250,9 @@ def test_sparse_integer_keys_keep_their_values(start_cluster):
 
 
 def test_first_change_of_popular_prices_reads_none_of_their_sales(start_cluster):
-    connection = create_shop(start_cluster(1, memory_mib=1024), LARGE_SALE_COUNT)
+    cluster = start_cluster(1, memory_mib=1024)
+    connection = create_shop(cluster, LARGE_SALE_COUNT)
+    wait_for_compaction(cluster)
     remainders = iter(range(10))
 
     def is_served():
@@ -272,10 +275,11 @@ def test_first_change_of_popular_prices_reads_none_of_their_sales(start_cluster)
 def test_concurrent_first_queries_share_one_build(start_cluster):
     cluster, query_count = start_cluster(1, memory_mib=1024), 24
     create_shop(cluster, LARGE_SALE_COUNT)
+    wait_for_compaction(cluster)
     query = f"SELECT category, sum(quantity * price) FROM {STAR} GROUP BY 1"
     connections = [cluster.connect() for _ in range(query_count)]
     with ThreadPoolExecutor(query_count) as executor:
         row_counts = executor.map(count_scanned_rows, connections, [query] * query_count)
-        # One query scans and one builds. Others build the results of merges.
+        # One query scans and one builds.
         assert sum(row_counts) < LARGE_SALE_COUNT * query_count / 3
     compare_with_scan(connections[0], query, "on")

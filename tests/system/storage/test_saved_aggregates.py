@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
+from support.compaction import wait_for_compaction
 from support.disk_faults import limit_free_space
 from support.erasure import find_files, run_vacuum
 from support.metrics import fetch_metric
-from support.node_states import count_nodes, wait_for_equal_digests
+from support.node_states import count_nodes
 
 # Each node adds a partition with this many sales. Fewer than 524,288 are not saved.
 SALE_COUNT, ROWS_PER_INSERT, ITEM_COUNT = 600_000, 200_000, 20_000
@@ -108,8 +109,7 @@ def load_sales(cluster):
         "CALL rumordb.wait_until_visible()",
     )
     connection, node_count = connect_analyst(cluster), len(cluster.nodes)
-    if node_count > 1:
-        wait_for_equal_digests(connection)
+    wait_for_compaction(cluster)
     wait_until(lambda: not has_rows_in_logs(cluster), 240, "a checkpoint has all loaded rows")
 
     def has_saved_standbys():

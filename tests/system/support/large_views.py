@@ -3,7 +3,8 @@
 import re
 import urllib.request
 
-from support.cluster import fetch_rows, fetch_value, get_node_paths, wait_until
+from support.cluster import fetch_rows, fetch_value, get_node_paths
+from support.compaction import wait_for_compaction
 
 SEGMENT_COUNT, SEGMENT_ROW_COUNT = 16, 180_000
 SALE_COUNT = SEGMENT_COUNT * SEGMENT_ROW_COUNT
@@ -31,19 +32,9 @@ def start_shop(start_cluster):
         ),
         "VACUUM",
     )
-    wait_until_blocks_are_merged(cluster)
+    wait_for_compaction(cluster)
     assert len(list(cluster.directory.glob("n*/storage/*.segment"))) > SEGMENT_COUNT
     return cluster
-
-
-def wait_until_blocks_are_merged(cluster):
-    """Wait for the removal of the current logs. The file of a segment exists earlier, before queries use it."""
-    log_paths = list(cluster.directory.glob("n*/storage/*.log"))
-    wait_until(
-        lambda: not any(path.exists() for path in log_paths),
-        120,
-        "compaction has replaced all blocks in the logs",
-    )
 
 
 def count_scanned_rows(connection, query):
