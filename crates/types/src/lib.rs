@@ -22,6 +22,7 @@ mod row_copies;
 pub mod schema;
 pub mod seals;
 pub mod shared_bytes;
+pub mod short_list;
 mod stamp;
 pub mod value;
 pub mod vector_list;

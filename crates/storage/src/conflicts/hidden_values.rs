@@ -9,6 +9,7 @@
 //! fails to overwrite there. A [void commit](super::void_reads) hides values in the same way.
 
 use itertools::Itertools;
+use rumordb_types::short_list::find_or_append;
 use rumordb_types::{CommitId, OriginId, Seals, VersionVector};
 
 use super::void_reads::VoidReads;
@@ -105,18 +106,12 @@ impl HiddenValues {
         let is_same = |value: &ConditionalValue| {
             value.writer == writer && value.condition.origin == commit.id.origin
         };
-        let index = self.values.iter().position(is_same).unwrap_or_else(|| {
-            let (concurrent_commits, seen_sequences) = Default::default();
-            let condition = commit.id;
-            self.values.push(ConditionalValue {
-                writer,
-                condition,
-                concurrent_commits,
-                seen_sequences,
-            });
-            self.values.len() - 1
+        let value = find_or_append(&mut self.values, is_same, || ConditionalValue {
+            writer,
+            condition: commit.id,
+            concurrent_commits: VersionVector::default(),
+            seen_sequences: Vec::new(),
         });
-        let value = &mut self.values[index];
         for CommitId { origin, sequence } in list_unseen_commits(&self.commits, commit) {
             if value.concurrent_commits.get_sequence(origin) == 0 {
                 let seen_sequence = commit.dependencies.get_seen_sequence(commit.id.origin, origin);

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rumordb_types::provenance::measure_values;
+use rumordb_types::short_list::find_or_append;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, Mutation, MutationBody, Operation, OriginId, TableId,
     UpsertBranch, VersionVector,
@@ -195,19 +196,13 @@ impl WrittenRow {
     }
 
     fn update_derived_value(&mut self, column: ColumnId) -> &mut DerivedValue {
-        let index = self.derived_values.iter().position(|value| value.column == column);
-        let index = index.unwrap_or_else(|| {
-            let (steps, last_increment, last_computation) = Default::default();
-            self.derived_values.reserve_exact(1);
-            self.derived_values.push(DerivedValue {
-                column,
-                steps,
-                last_increment,
-                last_computation,
-            });
-            self.derived_values.len() - 1
-        });
-        &mut self.derived_values[index]
+        let build_value = || DerivedValue {
+            column,
+            steps: Vec::new(),
+            last_increment: None,
+            last_computation: None,
+        };
+        find_or_append(&mut self.derived_values, |value| value.column == column, build_value)
     }
 }
 
