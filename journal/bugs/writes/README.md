@@ -100,3 +100,5 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A scan replaced the query of a row that was deleted at its cut](scan-counted-for-a-deleted-row.md)
 - [A statement that showed no row of a table hid a lost update](statement-without-the-row-hid-lost-update.md)
 - [A write was checked against only one of the queries that may have shown its value](grouped-and-uncertain-scans.md)
+- [The limits of read tracking removed conflicts](read-tracking-limits-removed-conflicts.md)
+- [A value of `RETURNING` did not count after a `TRUNCATE` and a reload](returned-value-after-a-reload.md)

@@ -175,12 +175,17 @@ CONDITIONAL_SCANS = [
     "SELECT quantity FROM stock WHERE id = {}",
     "SELECT quantity + 1 FROM stock s WHERE coalesce(s.id, 0) IN ({}, 7)",
     "SELECT units FROM levels WHERE upper(store) || item_id = 'A{}'",
-    "SELECT quantity FROM orders JOIN stock USING (id) WHERE stock.id = {} AND order_id > 0",
+    "SELECT quantity FROM orders JOIN stock USING (id) WHERE stock.id = {} AND store = 'a'",
     "SELECT (SELECT quantity FROM stock WHERE id = {})",
-    "SELECT quantity FROM stock ORDER BY abs(id - {}) LIMIT 1",
-    "SELECT quantity FROM orders JOIN stock USING (id) WHERE order_id = {}",
+    "SELECT quantity FROM stock WHERE store = 'a' AND {} = id LIMIT 1",
     "SELECT stock.* FROM stock, generate_series(1, 2000) WHERE id = {}",
     "DECLARE rows CURSOR FOR SELECT quantity FROM stock WHERE id = {}; FETCH ALL FROM rows",
+]
+# These do too, but another row with an equal quantity would give the same result.
+AMBIGUOUS_SCANS = [
+    "SELECT quantity FROM orders JOIN stock USING (id) WHERE stock.id = {} AND order_id > 0",
+    "SELECT quantity FROM stock ORDER BY abs(id - {}) LIMIT 1",
+    "SELECT quantity FROM orders JOIN stock USING (id) WHERE order_id = {}",
 ]
 
 
@@ -197,6 +202,17 @@ def test_scan_replaces_only_the_reads_of_the_rows_that_satisfy_its_condition(
         for row_id, expected in [(1, []), (2, LOST_UPDATE)]:
             statement = f"BEGIN; {scan.format(row_id)}; COMMIT"
             assert list_lost_values(clients, first_read, [statement]) == expected, statement
+    for scan in AMBIGUOUS_SCANS:
+        for row_id in [1, 2]:
+            statement = f"BEGIN; {scan.format(row_id)}; COMMIT"
+            assert list_lost_values(clients, first_read, [statement]) == LOST_UPDATE, statement
+
+
+@pytest.mark.parametrize("scan", AMBIGUOUS_SCANS, ids=["filtered_join", "limit", "join"])
+def test_ambiguous_scan_replaces_an_earlier_run_of_itself(start_cluster, scan):
+    clients = connect_two_clients(start_cluster, STORE_STOCK_SETUP)
+    for row_id, expected in [(1, []), (2, LOST_UPDATE)]:
+        assert list_lost_values(clients, scan.format(1), [scan.format(row_id)]) == expected
 
 
 @pytest.mark.parametrize(

@@ -25,10 +25,10 @@ TRANSACTIONS = {
 }
 
 
-def list_lost_values(start_cluster, statements):
+def list_lost_values(start_cluster, statements, query="SELECT quantity FROM stock WHERE id = 1"):
     """Run `statements` in one transaction, between another client's write and its overwrite."""
     editor, other = connect_two_clients(start_cluster, SETUP)
-    editor.execute("SELECT quantity FROM stock WHERE id = 1")
+    editor.execute(query)
     run_until_visible(other, "UPDATE stock SET quantity = 50 WHERE id = 1")
     for statement in ("BEGIN", *statements, "COMMIT"):
         editor.execute(statement)
@@ -36,15 +36,18 @@ def list_lost_values(start_cluster, statements):
     return fetch_lost_values(editor)
 
 
-@pytest.mark.xfail_cases(
-    "written_column",
-    strict=True,
-    raises=AssertionError,
-    reason="an equal value of another row counts as proof that the scan has returned the row",
-)
 @pytest.mark.parametrize("query", QUERIES.values(), ids=QUERIES)
 def test_lost_update_is_listed_after_a_scan_of_another_row(start_cluster, query):
     assert list_lost_values(start_cluster, [query]) == [("concurrent_update", {"quantity": 50})]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="neither result shows which row it has"
+)
+def test_lost_update_is_listed_between_two_scans_without_the_key(start_cluster):
+    query = "SELECT quantity FROM stock ORDER BY id LIMIT 1"
+    lost_values = list_lost_values(start_cluster, [QUERIES["written_column"]], query)
+    assert lost_values == [("concurrent_update", {"quantity": 50})]
 
 
 @pytest.mark.parametrize("statements", TRANSACTIONS.values(), ids=TRANSACTIONS)

@@ -8,7 +8,7 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, Operator};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
@@ -73,6 +73,14 @@ impl RowCondition for ScanCondition {
         self.byte_count * (1 + usize::from(self.compiled_predicate.get().is_some()))
     }
 
+    fn has_single_key(&self, schema: &TableSchema) -> bool {
+        let conjuncts = split_conjunction(&self.predicate);
+        let has_equality = |&index: &usize| {
+            conjuncts.iter().any(|conjunct| is_constant_equality(conjunct, &index.to_string()))
+        };
+        schema.primary_key.iter().all(has_equality)
+    }
+
     fn evaluate_rows(&self, schema: &TableSchema, rows: &[Row]) -> Option<Vec<bool>> {
         let names = self.predicate.column_refs().into_iter().map(|column| &column.name);
         let indices: Vec<usize> = names.sorted().map(|name| name.parse()).try_collect().ok()?;
@@ -91,6 +99,17 @@ impl RowCondition for ScanCondition {
         let values = predicate.as_ref()?.evaluate(&batch).ok()?.into_array(rows.len()).ok()?;
         Some(values.as_boolean_opt()?.iter().map(|value| value == Some(true)).collect())
     }
+}
+
+/// Returns whether `conjunct` equates the column `name` with an expression without columns.
+fn is_constant_equality(conjunct: &Expr, name: &str) -> bool {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = conjunct else {
+        return false;
+    };
+    [(left, right), (right, left)].into_iter().any(|(operand, constant)| {
+        operand.try_as_col().is_some_and(|column| column.name == name)
+            && !constant.any_column_refs()
+    })
 }
 
 /// Returns whether a [`ScanCondition`] of `table` has the whole predicate of `filter`.

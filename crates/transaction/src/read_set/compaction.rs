@@ -5,6 +5,7 @@
 
 use itertools::Itertools;
 
+use super::merged_tables::MergedTables;
 use super::selections::{Selection, Selections};
 use super::{Exposure, ReadSet, SelectedValues};
 
@@ -75,6 +76,7 @@ impl Selections {
             + self.lookups.capacity() * size_of::<((u64, u64), Vec<Selection>)>()
             + scan_sizes.sum::<usize>()
             + self.evicted_reads.measure_size()
+            + self.merged_tables.as_ref().map_or(0, MergedTables::measure_size)
             + self.writes.measure_size()
     }
 

@@ -29,6 +29,7 @@ const MAX_CONCURRENT_COMPARISON_COUNT: usize = 32;
 /// The values of one row that a commit overwrites: the index of each column, and a source of it.
 struct ComparedRow<'a> {
     key: Row,
+    is_deleted: bool,
     columns: Vec<(usize, &'a Selection)>,
     /// The indices of the columns that have left `columns`, because their selected values are unknown.
     uncompared_columns: Vec<usize>,
@@ -214,6 +215,7 @@ impl Selections {
                     let build_key = || operation.iter_key(schema).cloned().collect();
                     (!columns.is_empty()).then(|| ComparedRow {
                         key: build_key(),
+                        is_deleted: matches!(operation, Operation::Delete { .. }),
                         columns,
                         uncompared_columns: Vec::new(),
                     })
@@ -222,7 +224,7 @@ impl Selections {
                 let cuts = (selection, current_cut);
                 self.retain_changed_values(reader, schema, &mut rows, cuts, has_upsert).await?;
                 self.remove_unlisted_writes(reader, schema, &mut rows, current_cut).await?;
-                for ComparedRow { key, columns, uncompared_columns } in rows {
+                for ComparedRow { key, columns, uncompared_columns, .. } in rows {
                     let row = (schema.id, hash_key(&key));
                     let identify_value = |index: usize| (row, schema.columns[index].id);
                     values
@@ -265,7 +267,8 @@ impl Selections {
         let (selected, (current_rows, _reservation)) =
             futures::try_join!(read_selected_rows, reader.read_rows(schema, &keys, current_cut))?;
         for (row_index, (row, current_row)) in rows.iter_mut().zip(&current_rows).enumerate() {
-            let written = self.writes.rows.get(&(schema.id, hash_key(&row.key)));
+            let row_id = (schema.id, hash_key(&row.key));
+            let written = self.writes.rows.get(&row_id);
             let old_row = selected.as_ref().ok().and_then(|found| found.rows[row_index].as_ref());
             row.columns.retain(|&(index, source)| {
                 let column = &schema.columns[index];
@@ -296,13 +299,24 @@ impl Selections {
                     }
                     (Ok(_), None, _) | (Err(_), _, Some(false)) => {
                         // The row can be newer than the cut of a merged query, and older than one of its parts.
-                        let is_merged = self.evicted_reads.contains_selection(source);
+                        // The oldest source likewise stands for the omitted ones.
+                        let is_merged = self.evicted_reads.contains_selection(source)
+                            || self.may_omit_sources(row_id);
                         row.uncompared_columns.extend(is_merged.then_some(index));
                         has_upsert && current.is_some()
                     }
                     (Err(_), _, Some(true)) => {
                         steps.next().is_some()
                             || !current.is_some_and(|value| source.values.has_value(column, value))
+                    }
+                    // The insert of a copy can have an update that has followed an evicted lookup. The conflict
+                    // of a deletion would keep the row from being erased.
+                    (Err(_), _, None)
+                        if !row.is_deleted
+                            && self.evicted_reads.has_returned_row(source, row_id)
+                            && self.find_copy_source(schema.id, &source.cut).is_some() =>
+                    {
+                        true
                     }
                     (Err(_), _, None) => {
                         row.uncompared_columns.push(index);

@@ -1,7 +1,7 @@
 //! Tracks what a session has shown to its client, so that a later write of it can be a conflict.
 //!
 //! `selections` remembers queries, with the keys (`scanned_keys`, `omitted_rows`) and columns (`selected_values`) in
-//! their results, and the session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`, `compaction`).
+//! their results, and the session's commits since (`own_writes`). It merges those that exceed its limits (`evicted_reads`, `merged_tables`, `compaction`).
 //! They can follow a write of their transaction (`trailing_queries`), or precede a copy (`selected_tables`).
 //! A till's commits have ids of their own (`outbox_commits`). `returned_rows` remembers the values of `RETURNING` clauses.
 //! A commit compares what it overwrites with those that may have shown it (`sources`, `comparison`), and names each value that another
@@ -11,6 +11,8 @@ mod compaction;
 mod comparison;
 mod earlier_reads;
 mod evicted_reads;
+mod hash_filter;
+mod merged_tables;
 mod omitted_rows;
 mod operations;
 mod outbox_commits;
@@ -151,6 +153,7 @@ impl ReadSet {
         table: &CatalogTable,
         get_catalog: impl FnOnce() -> Arc<Catalog>,
     ) {
+        self.selections.restore_merged_table(table, &self.returned_rows);
         self.selections.follow_table(table, &mut self.returned_rows, get_catalog);
     }
 
@@ -304,8 +307,7 @@ impl ReadSet {
     }
 
     fn advance_time(&mut self) {
-        let now = self.clock.get_elapsed_time();
-        (self.selections.now, self.returned_rows.now) = (self.selections.now.max(now), now);
+        self.selections.now = self.selections.now.max(self.clock.get_elapsed_time());
     }
 }
 

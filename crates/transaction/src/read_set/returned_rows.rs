@@ -12,7 +12,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use itertools::Itertools;
 use rumordb_catalog::CatalogTable;
@@ -28,8 +27,6 @@ use super::operations::{RowId, identify_row, inserts_row, overwrites_column};
 use super::{Access, ReadSet, RowReader, ScannedKeys};
 use crate::{Row, Transaction, WriteSet};
 
-/// An older result is unrelated to a write: a pool lends one connection to many requests.
-const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// The number of commits with `RETURNING` that a session remembers, and of their rows.
 const MAX_COMMIT_COUNT: usize = 32;
 const MAX_ROW_COUNT: usize = 1024;
@@ -47,8 +44,6 @@ pub(super) struct ReturnedRows {
     commit_count: usize,
     /// The later scans whose keys are not yet removed from `rows`, each with `commit_count` at its time.
     scans: VecDeque<(TableId, Arc<ScannedKeys>, usize)>,
-    /// The time of the current call.
-    pub now: Duration,
 }
 
 #[derive(Clone)]
@@ -57,11 +52,12 @@ struct ReturnedValue {
     commit_number: usize,
     /// The fingerprint of the stored value if no other session has written it. `None` if one has.
     expected: Option<Value>,
+    /// Whether [`ReturnedRows::copy_rows`] has passed it to the successor of its table.
+    is_copied: bool,
 }
 
 struct ReturningCommit {
     id: CommitId,
-    time: Duration,
     /// The cut that its transaction has read.
     read_cut: VersionVector,
     /// The session token after the commit, with the session's own commits that directly follow it. It
@@ -230,6 +226,27 @@ impl ReturnedRows {
         }
     }
 
+    /// Does the same if `target` has replaced `source`, which can still be written. Each value is passed on once.
+    pub fn copy_rows(
+        &mut self,
+        (source, target): (TableId, TableId),
+        map_column: impl Fn(ColumnId) -> ColumnId,
+        is_reselected: impl Fn(u64) -> bool,
+    ) {
+        let has_new_value = |values: &[ReturnedValue]| values.iter().any(|value| !value.is_copied);
+        if !self.rows.iter().any(|(row, values)| row.0 == source && has_new_value(values)) {
+            return;
+        }
+        let mut kept_rows = self.take_table(source);
+        for (key_hash, values) in &mut kept_rows {
+            let new_values = values.iter().filter(|value| !value.is_copied);
+            self.rows.insert((source, *key_hash), new_values.cloned().collect());
+            values.iter_mut().for_each(|value| value.is_copied = true);
+        }
+        self.move_rows((source, target), map_column, is_reselected);
+        self.rows.extend(kept_rows.into_iter().map(|(hash, values)| ((source, hash), values)));
+    }
+
     /// Removes the values of `table`, and returns the cut that the first of their commits has read.
     pub fn take_oldest_cut(&mut self, table: TableId) -> Option<VersionVector> {
         let values = self.take_table(table).into_iter().flat_map(|(_, values)| values);
@@ -254,16 +271,9 @@ impl ReturnedRows {
         read_cut: Option<VersionVector>,
         token: &VersionVector,
     ) {
-        let (old_count, has_results) = (self.commits.len(), !results.is_empty());
-        while self
-            .commits
-            .front()
-            .is_some_and(|oldest| self.now.saturating_sub(oldest.time) >= MAX_RESULT_AGE)
-            || (has_results && self.commits.len() >= MAX_COMMIT_COUNT)
-        {
+        let has_results = !results.is_empty();
+        if has_results && self.commits.len() >= MAX_COMMIT_COUNT {
             self.commits.pop_front();
-        }
-        if self.commits.len() < old_count {
             let first_number = self.commit_count - self.commits.len();
             self.rows.retain(|_, values| {
                 values.retain(|value| value.commit_number >= first_number);
@@ -278,7 +288,7 @@ impl ReturnedRows {
             results.into_iter().for_each(|(row, values)| add_values(&mut self.rows, row, values));
             let read_cut = read_cut.unwrap_or_else(|| token.clone());
             let commit_cut = token.clone();
-            self.commits.push_back(ReturningCommit { id, time: self.now, read_cut, commit_cut });
+            self.commits.push_back(ReturningCommit { id, read_cut, commit_cut });
             self.commit_count += 1;
         }
         for ReturningCommit { commit_cut, .. } in &mut self.commits {
@@ -317,17 +327,17 @@ impl ReturnedRows {
         &self.commits[number + self.commits.len() - self.commit_count]
     }
 
-    /// Forgets the values of `row` that are too old, or that a scan has returned again. Returns the others.
+    /// Forgets the values of `row` that a scan has returned again. Returns the others.
     fn remove_outdated_values(&mut self, row: RowId) -> &[ReturnedValue] {
         let Some(mut values) = self.rows.remove(&row) else { return &[] };
         values.retain(|value| {
-            self.now.saturating_sub(self.get_commit(value.commit_number).time) < MAX_RESULT_AGE
-                && !self.scans.iter().any(|(table, keys, commit_count)| {
-                    *table == row.0
-                        && value.commit_number < *commit_count
-                        && keys.values.has_shown_column(value.column)
-                        && keys.has_returned_key(row.1)
-                })
+            !self.scans.iter().any(|(table, keys, commit_count)| {
+                *table == row.0
+                    && value.commit_number < *commit_count
+                    && keys.values.has_shown_column(value.column)
+                    && keys.has_returned_key(row.1)
+                    && !keys.is_matched_by_values()
+            })
         });
         self.rows.entry(row).or_insert(values)
     }
@@ -354,6 +364,7 @@ impl ReadSet {
                 column: schema.columns[column].id,
                 commit_number,
                 expected: Some(compute_fingerprint(&row[column])),
+                is_copied: false,
             });
             ((schema.id, hash_key(key)), values.collect())
         };

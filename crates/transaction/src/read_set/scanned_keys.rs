@@ -35,6 +35,9 @@ pub trait RowCondition: Send + Sync {
     /// Returns whether each of `rows` satisfies the condition, unless that cannot be evaluated.
     fn evaluate_rows(&self, schema: &TableSchema, rows: &[Row]) -> Option<Vec<bool>>;
 
+    /// Returns whether at most one primary key of `schema` can satisfy the condition.
+    fn has_single_key(&self, schema: &TableSchema) -> bool;
+
     /// Returns the approximate size in memory.
     fn measure_size(&self) -> usize;
 }
@@ -181,6 +184,14 @@ impl ScannedKeys {
             && !self.has_overflow.load(Ordering::Relaxed)
             && !(self.is_rolled_back.load(Ordering::Relaxed)
                 && self.input.get().is_none_or(|input| input.own_writes.contains_key(&key_hash)))
+    }
+
+    /// Returns whether [`Self::has_returned_key`] relies on equal values in the result, which another row can have.
+    pub(super) fn is_matched_by_values(&self) -> bool {
+        let schema = &self.values.schema;
+        self.may_omit_others
+            && self.table_columns != schema.primary_key
+            && !self.condition.as_ref().is_some_and(|condition| condition.has_single_key(schema))
     }
 
     /// Returns whether the client has received all rows of the table, whose keys are not remembered.

@@ -22,9 +22,9 @@ const MAX_TABLE_COUNT: usize = 2048;
 
 /// A table that a query has read under `name`.
 pub(super) struct SelectedTable {
-    name: String,
-    privilege_id: TableId,
-    schema: Arc<TableSchema>,
+    pub name: String,
+    pub privilege_id: TableId,
+    pub schema: Arc<TableSchema>,
     /// Whether the session's own DDL has taken that name from it.
     is_replaced_by_session: bool,
 }
@@ -134,6 +134,15 @@ impl Selections {
                 has_equal_keys: has_equal_keys(&found.schema, table),
             });
         let predecessors = predecessors.collect_vec();
+        for ReplacedTable { schema, .. } in
+            predecessors.iter().filter(|old| old.has_equal_keys && !old.is_replaced_by_session)
+        {
+            returned_rows.copy_rows(
+                (schema.id, id),
+                |column| map_column(schema, column, table),
+                |key_hash| self.lookups.contains_key(&(id, key_hash)),
+            );
+        }
         // An earlier successor of those tables can no longer be written.
         self.replaced_tables.retain(|_, others| {
             !others.is_empty()

@@ -26,6 +26,7 @@ use itertools::Itertools;
 use rumordb_types::{ColumnId, CommitId, Operation, TableId, TableSchema, VersionVector};
 
 use super::evicted_reads::EvictedReads;
+use super::merged_tables::MergedTables;
 use super::operations::{Cell, RowId, get_assignments, identify_row, list_operations};
 use super::own_writes::{MAX_WRITTEN_KEY_COUNT, OwnWrites};
 use super::selected_tables::{CopySource, ReplacedTable, SelectedTable};
@@ -63,6 +64,7 @@ pub(super) struct Selections {
     /// The cut of the latest query, which the next one shares if it is equal.
     latest_cut: Arc<VersionVector>,
     pub evicted_reads: EvictedReads,
+    pub merged_tables: Option<MergedTables>,
     run_start_time: Duration,
     /// The tables of those queries, in the order of their first ones.
     pub selected_tables: Vec<SelectedTable>,
@@ -162,6 +164,7 @@ impl Selections {
     pub fn end_transaction(&mut self) {
         self.record_savepoint_rollback();
         self.add_deferred_queries();
+        self.merge_excess_tables();
         self.has_writing_scan = false;
         self.recomputed_tables.clear();
         self.computed_values = HashSet::new();

@@ -33,6 +33,8 @@ struct Candidate<'a> {
     is_certain: bool,
     /// Whether [`record_omitted_rows`](super::ReadSet::record_omitted_rows) can still refute that.
     is_provisional: bool,
+    /// Whether only equal values in its result show that, which can be those of another row.
+    is_matched_by_values: bool,
 }
 
 /// The sources with the cut and the table of `selection`.
@@ -55,6 +57,7 @@ impl<'a> Candidate<'a> {
             selection: Some(selection),
             is_certain,
             is_provisional: false,
+            is_matched_by_values: false,
         }
     }
 }
@@ -71,6 +74,7 @@ impl Selections {
             candidates.extend(scans.filter(|scan| scan.keys.may_contain_key(key_hash)).map(
                 |scan| Candidate {
                     is_provisional: scan.keys.needs_rows(),
+                    is_matched_by_values: scan.keys.is_matched_by_values(),
                     ..Candidate::new(&scan.selection, scan.keys.has_returned_key(key_hash))
                 },
             ));
@@ -90,12 +94,14 @@ impl Selections {
         let lookups = self.deferred_lookups.get(&row).into_iter().flatten();
         let scans = self.deferred_scans.iter();
         let scans = scans.filter(|(table, keys)| *table == row.0 && keys.has_returned_key(row.1));
-        (lookups.chain(scans.map(|(_, keys)| &keys.values)))
-            .map(|values| Candidate {
+        let scans = scans.map(|(_, keys)| (&keys.values, keys.is_matched_by_values()));
+        (lookups.map(|values| (values, false)).chain(scans))
+            .map(|(values, is_matched_by_values)| Candidate {
                 values,
                 selection: None,
                 is_certain: true,
                 is_provisional: false,
+                is_matched_by_values,
             })
             .collect()
     }
@@ -110,9 +116,11 @@ impl Selections {
         let set_value =
             self.writes.rows.get(&row).and_then(|found| found.find_set_value(column.id));
         let follows_write = |found: &Selection| set_value.is_none_or(|set| found.time > set.time);
-        let (mut sources, mut has_row_query) = (Vec::new(), false);
-        for &Candidate { values, selection, is_certain, .. } in candidates {
-            if !selection.is_none_or(follows_write) {
+        let (mut sources, mut has_row_query, mut has_equal_value) = (Vec::new(), false, false);
+        for &Candidate { values, selection, is_certain, is_matched_by_values, .. } in candidates {
+            // An equal value in a later result replaces only the queries whose rows are not known either.
+            let is_replaced = has_equal_value && (!is_certain || is_matched_by_values);
+            if is_replaced || !selection.is_none_or(follows_write) {
                 continue;
             }
             // A query that has only shown other columns counts until the next query of the row.
@@ -121,9 +129,15 @@ impl Selections {
                 sources.extend(selection);
             }
             if is_certain && exposure == Exposure::Certain {
-                return sources;
+                if !is_matched_by_values {
+                    return sources;
+                }
+                has_equal_value = true;
             }
             has_row_query |= is_certain && values.has_rows();
+        }
+        if has_equal_value {
+            return sources;
         }
         let reselection = set_value.and_then(|set| set.reselection.as_ref());
         sources.extend(reselection.filter(|_| !candidates.is_empty()));
@@ -185,6 +199,11 @@ impl Selections {
         self.list_column_sources(schema, operation).into_iter().any(|(_, source)| predicate(source))
     }
 
+    /// Returns whether the running commit may omit some of the sources of `row`.
+    pub fn may_omit_sources(&self, row: RowId) -> bool {
+        self.max_source_count.is_some_and(|count| count < self.list_candidates(row).len())
+    }
+
     /// Returns whether a query can be a source of `row`.
     pub fn is_row_selected(&self, row: RowId) -> bool {
         self.latest_scans.contains_key(&row.0) || !self.list_candidates(row).is_empty()
@@ -195,6 +214,7 @@ impl Selections {
         self.writes.rows.get(&row).is_some_and(|written| {
             !self.list_candidates(row).iter().any(|candidate| {
                 candidate.is_certain
+                    && !candidate.is_matched_by_values
                     && candidate.selection.is_some_and(|selection| selection.time > written.time)
             })
         })
