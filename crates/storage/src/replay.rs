@@ -452,6 +452,11 @@ impl KeyState {
         row: &Row,
     ) -> Option<ReplayConflict> {
         let is_concurrent = |&(id, timestamp): &(CommitId, HybridTimestamp)| match action {
+            Action::Upsert(..)
+                if self.stamps.as_ref().is_some_and(|all| all.is_deletion_unread(commit, id)) =>
+            {
+                true
+            }
             _ if self
                 .stamps
                 .as_ref()

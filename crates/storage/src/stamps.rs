@@ -99,6 +99,13 @@ impl KeyStamps {
         })
     }
 
+    /// Returns whether the next operation of `commit` follows a query of a row that `deleter` may have deleted since.
+    pub fn is_deletion_unread(&self, commit: &CommitHeader, deleter: CommitId) -> bool {
+        deleter != commit.id
+            && self.get_current(commit.id).is_some_and(|current| current.stamp.has_unread_value())
+            && commit.lists_unread_values()
+    }
+
     /// Returns whether the next operation of `commit` belongs to a second copy of its transaction.
     pub fn is_repeated(&self, commit: CommitId) -> bool {
         self.get_current(commit).is_some_and(|current| current.is_repeated)

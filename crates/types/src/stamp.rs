@@ -79,6 +79,16 @@ impl OwnerColumns {
 }
 
 impl Stamp {
+    /// In [`Self::pending_overwrites`], marks a value that has changed since the query that the till has based its edit on.
+    pub const UNREAD_VALUE_SEQUENCE: u64 = u64::MAX;
+
+    /// Returns whether the edit overwrites a value with [`Self::UNREAD_VALUE_SEQUENCE`].
+    pub fn has_unread_value(&self) -> bool {
+        (self.pending_overwrites.iter()).any(|&(column, sequence)| {
+            column != OWNER_ENTRY_ID && sequence == Self::UNREAD_VALUE_SEQUENCE
+        })
+    }
+
     /// Records that the gateway has found the owner with `hash` to be the store's: see [`OwnerColumns`].
     pub fn add_owner(&mut self, hash: u64) {
         self.pending_overwrites.push((OWNER_ENTRY_ID, hash));

@@ -60,3 +60,4 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A scratch table kept a publication after it gave up the published name](scratch-table-kept-a-published-name.md)
 - [An intermediate state of a commit chose the successor of a published table](successor-chosen-within-a-commit.md)
 - [Equal inserts after a read counted once at stores](equal-inserts-of-stores-count-once.md)
+- [A till's upsert undid a deletion without a conflict](upsert-over-an-unread-deletion.md)

@@ -8,7 +8,7 @@ use rumordb_replication::Replication;
 use rumordb_transaction::{build_replacement_error, measure_operations};
 use rumordb_types::hash::hash_key;
 use rumordb_types::{
-    ColumnId, Cut, Mutation, MutationBody, Operation, SqlResult, TableId, TableSchema,
+    ColumnId, Cut, Mutation, MutationBody, Operation, SqlResult, Stamp, TableId, TableSchema,
 };
 
 use super::keys::{KeyChunker, Row, read_key_states};
@@ -38,14 +38,19 @@ impl CopySnapshot {
         mutations: &[Mutation],
         is_unread: impl Fn((TableId, u64), ColumnId) -> bool,
     ) {
-        let ReadPosition { overwrites, sequence, .. } = &mut self.position;
+        let overwrites = &mut self.position.overwrites;
         for Mutation { schema, body } in mutations {
             let MutationBody::Operations(operations) = body else { continue };
             for operation in operations {
                 let row = (schema.id, hash_key(operation.iter_key(schema)));
                 let columns = list_overwritten_columns(schema, operation);
                 for column in columns.into_iter().filter(|&column| is_unread(row, column)) {
-                    overwrites.add_overwrite(schema, operation, column, *sequence + 1);
+                    overwrites.add_overwrite(
+                        schema,
+                        operation,
+                        column,
+                        Stamp::UNREAD_VALUE_SEQUENCE,
+                    );
                 }
             }
         }
