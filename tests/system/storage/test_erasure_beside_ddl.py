@@ -170,8 +170,8 @@ def test_vacuum_full_erases_the_hashes_of_a_deleted_key(start_cluster, statement
     assert (encoded_key in export_replicas(cluster, 0)) == (statement == "VACUUM")
 
 
-@pytest.mark.xfail(reason="a known issue")
-def test_conflict_of_an_expired_row_does_not_return_with_a_vacuum(start_cluster):
+@pytest.mark.parametrize("statement", ["VACUUM", "VACUUM FULL items"])
+def test_conflict_of_an_expired_row_does_not_return_with_a_vacuum(start_cluster, statement):
     cluster = start_cluster(node_count=1)
     cluster.run_statements(
         "CREATE TABLE items (id int PRIMARY KEY, note text, day date NOT NULL)",
@@ -182,5 +182,7 @@ def test_conflict_of_an_expired_row_does_not_return_with_a_vacuum(start_cluster)
     assert fetch_lost_values(connection) == [("missing_row", {"note": "secret"})]
     connection.execute("ALTER TABLE items SET (retention_column = day, retention_period = '1 day')")
     wait_until(lambda: not fetch_lost_values(connection), description="the conflict is purged")
-    connection.execute("VACUUM")
-    assert fetch_lost_values(connection) == []
+    for _ in range(2):
+        assert len(run_vacuum(connection, statement)) == (statement == "VACUUM")
+        assert fetch_lost_values(connection) == []
+    assert (b"secret" in export_replicas(cluster, 0)) == (statement == "VACUUM")

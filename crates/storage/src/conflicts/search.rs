@@ -63,6 +63,9 @@ struct KeyReplay {
     /// The conflict of the last operation with an erased row. The preparation of an erasure must not
     /// copy it, because it would replace an earlier copy that has the values.
     erased_row: Option<(OperationId, ReplayConflict)>,
+    /// The conflict of the last operation, if that has lost to a deletion and the conflict has expired with its row.
+    /// After the erasure of that row, the replay cannot tell that it had expired.
+    expired_conflict: Option<(OperationId, ReplayConflict)>,
 }
 
 /// The search for the conflicts of one table, in batches of rows.
@@ -413,8 +416,16 @@ impl<'a> ConflictSearch<'a> {
             let lacks_row =
                 |kind| matches!(kind, ConflictKind::MissingRow | ConflictKind::ConcurrentKeyChange);
             let is_omitted = |kind| has_erased_row || has_expired_row && lacks_row(kind);
-            let listed = found.into_iter().flatten().filter(|conflict| !is_omitted(conflict.kind));
-            conflicts.extend(listed.map(|conflict| (id, conflict)));
+            for conflict in found.into_iter().flatten() {
+                if !is_omitted(conflict.kind) {
+                    conflicts.push((id, conflict));
+                } else if conflict.kind == ConflictKind::MissingRow
+                    && replay.state.has_unseen_deletion(&provenance.commit)
+                    && !table.expiries.is_aged(commit)
+                {
+                    replay.expired_conflict = Some((id, conflict));
+                }
+            }
             let KeyReplay { skipped_writes, state, .. } = replay;
             conflicts.extend(skipped_writes.add_operation(&table.schema, id, provenance, state));
         }

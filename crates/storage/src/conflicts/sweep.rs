@@ -32,7 +32,7 @@ use crate::replica::{Replica, Table, is_internal_table};
 use crate::storage::Storage;
 
 /// The number of ids of deleted conflicts in one commit. It keeps the commit out of the bulk lane.
-const COMMIT_ID_COUNT: usize = 8192;
+pub(super) const COMMIT_ID_COUNT: usize = 8192;
 
 /// The state of one replica at the frontier of an erasure.
 pub(super) struct SweepPreparation<'a> {

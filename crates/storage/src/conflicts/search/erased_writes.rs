@@ -2,7 +2,8 @@
 //!
 //! A write that a deletion has seen disappears with its conflicts. An unseen or [hidden](crate::conflicts::hidden_values) one disappears too. If a
 //! listed conflict names it, a copy with only its own values first enters the archive. So an erasure
-//! lists no write that was no conflict, such as a resent insert, and hides none that was one.
+//! lists no write that was no conflict, such as a resent insert, and hides none that was one. A conflict that has expired
+//! with the erased row is recorded as deleted, so that it does not return.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,10 +20,11 @@ use super::{CONFLICT_BYTE_COUNT, ConflictSearch, ConflictVisitor, KEY_CONFLICT_B
 use crate::conflicts::archive::{ARCHIVE_TABLE_ID, commit_in_parts};
 use crate::conflicts::displaced_writers::DisplacedWriters;
 use crate::conflicts::operation_id::load_numberings;
-use crate::conflicts::sweep::SweepPreparation;
+use crate::conflicts::sweep::{COMMIT_ID_COUNT, SweepPreparation};
 use crate::conflicts::upserts::find_other_assignments;
 use crate::conflicts::{
-    Conflict, ConflictFilter, ConflictValue, DELETION_TABLE_ID, omit_conflicts,
+    Conflict, ConflictFilter, ConflictValue, DELETION_TABLE_ID, build_conflict_deletion,
+    omit_conflicts, parse_conflict_id,
 };
 use crate::erasure::{Deletions, ErasureScope, InternalRows, build_erasure};
 use crate::keys::{KeyBatch, visit_histories};
@@ -129,14 +131,18 @@ impl Storage {
             has_deleted_conflicts: false,
         };
         SweepPreparation::new(&replica, cut, &seals)?.plan_sweep(&mut report)?;
+        let mut expired_ids = BTreeSet::new();
         commit_in_parts(&mut commit_mutation, |visit_copies| {
             let deleted_conflicts = deleted_conflicts.as_ref();
             visit_tables(&replica, cut, &seals, deleted_conflicts, |writes| {
                 writes.search.visit_candidate_keys(&ConflictFilter::default(), |batch| {
-                    writes.copy_lost_writes(batch, &mut report, visit_copies)
+                    writes.copy_lost_writes(batch, &mut report, &mut expired_ids, visit_copies)
                 })
             })
         })?;
+        for ids in Vec::from_iter(expired_ids).chunks(COMMIT_ID_COUNT) {
+            commit_mutation(build_conflict_deletion(ids))?;
+        }
         replica.mark_unseen_writes(cut, commit_mutation)?;
         Ok(report)
     }
@@ -174,11 +180,12 @@ fn visit_tables(
 }
 
 impl UnseenWrites<'_> {
-    /// Passes the copies for the keys of `batch` to `visit_copies`.
+    /// Passes the copies for the keys of `batch` to `visit_copies`, and adds their expired conflicts to `expired_ids`.
     fn copy_lost_writes(
         &self,
         batch: &KeyBatch,
         report: &mut ErasureReport,
+        expired_ids: &mut BTreeSet<u128>,
         visit_copies: &mut ConflictVisitor,
     ) -> SqlResult<()> {
         let (search, table) = (&self.search, self.search.table);
@@ -187,7 +194,8 @@ impl UnseenWrites<'_> {
             return Ok(());
         }
         let deletions = Deletions::load(&self.erased_table, batch)?;
-        let (named_commits, mut copies) = self.replay_conflicts(batch, &deletions, report)?;
+        let (named_commits, mut copies) =
+            self.replay_conflicts(batch, &deletions, report, expired_ids)?;
         let (mut numberings, mut byte_count) = (load_numberings(table, batch)?, 0);
         let mut flush_copies = |copies: &mut Vec<_>, report: &mut ErasureReport| {
             let copies = omit_conflicts(std::mem::take(copies), self.deleted_conflicts)?;
@@ -249,6 +257,7 @@ impl UnseenWrites<'_> {
         batch: &KeyBatch,
         deletions: &Deletions,
         report: &mut ErasureReport,
+        expired_ids: &mut BTreeSet<u128>,
     ) -> SqlResult<(Vec<NamedCommits>, Vec<Conflict>)> {
         let (search, mut late_rows, mut named) = (&self.search, Vec::new(), Vec::new());
         let mut replays = search.start_replays(batch)?;
@@ -260,6 +269,7 @@ impl UnseenWrites<'_> {
                 operation.provenance.action.get_assignments().map_or(0, <[_]>::len);
             batch.charge_bytes(row_size + assignment_count * size_of::<CommitId>())?;
             let displaced = &mut displaced_writers[index];
+            let follows_deletions = deletions.find_last_position(index) < Some(position);
             for (id, found) in search.replay_operation(&mut replays[index], operation, key_expiries)
             {
                 batch.charge_bytes(CONFLICT_BYTE_COUNT + row_size)?;
@@ -275,7 +285,6 @@ impl UnseenWrites<'_> {
                 else {
                     continue;
                 };
-                let follows_deletions = deletions.find_last_position(index) < Some(position);
                 match conflict.kind {
                     ConflictKind::LateWrite => late_rows.push(conflict),
                     // No deletion erases these writes, also if their conflicts are deleted.
@@ -288,6 +297,13 @@ impl UnseenWrites<'_> {
                         named.push((conflict, (index, id.0, losers, hidden_losers)));
                     }
                 }
+            }
+            if let Some((id, found)) = replays[index].expired_conflict.take()
+                && follows_deletions
+                && let Some(conflict) = search.build_conflict(&batch.keys[index], id, found)
+            {
+                report.add_kept_conflict(&conflict);
+                expired_ids.insert(parse_conflict_id(&conflict.id)?);
             }
             displaced.add_operation(&operation.provenance, &replays[index].state);
             Ok(())
