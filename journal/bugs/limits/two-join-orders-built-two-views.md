@@ -8,6 +8,6 @@ own partitions decided. A view includes the order of its lookups. So every node 
 This probably explains why the first traffic from all regions scanned the table twice and waited for up to 34 s on 30 machines, after six runs at one node had warmed it. That run's plans at other nodes were not recorded, so it is an inference.
 
 The search now replaces a split only by one that is 2% cheaper, so a tie keeps the order of the query's text. Costs that differ by about 2% can still be ordered differently. Sorting the lookups of a view would close that too,
-but must renumber their columns, and keep each filter after the joins that guard it.
+but must renumber their columns, and keep each filter after the joins that guard it. [300 machines needed that](join-order-of-a-few-coordinators-built-a-second-view.md).
 
 The test is `test_all_coordinators_join_the_dimensions_in_the_same_order`.

@@ -21,6 +21,7 @@ use rumordb_types::array::build_array;
 use rumordb_types::{ColumnId, Distribution, SqlResult, TableSchema};
 
 use super::linear_sum::LinearFunction;
+use super::lookup_order::sort_lookups;
 use crate::scan::plan_expression;
 use crate::sink::find_or_append;
 use crate::specification::{
@@ -72,11 +73,31 @@ impl Lifting {
     fn includes_comparison(self, comparison: &Comparison) -> bool {
         self == Self::AllComparisons || self == Self::Equalities && !comparison.is_range
     }
+
+    /// Returns `filter` of the dimension of `lookup` as a comparison, if its operand becomes a key.
+    fn find_lifted_comparison<'a>(
+        self,
+        lookup: &Lookup,
+        Expression(filter): &'a Expression,
+    ) -> Option<Comparison<'a>> {
+        let columns = filter.column_refs();
+        // Any other join keeps the rows that fail the filter.
+        Comparison::match_filter(filter).filter(|comparison| {
+            lookup.kind == LookupKind::Inner
+                && self.includes_comparison(comparison)
+                && !columns.iter().any(|column| lookup.large_columns.contains(&column.name))
+        })
+    }
 }
 
 impl Definition {
     /// Returns the view of `scan`, for which [`is_supported`] must hold.
     pub fn derive_view(scan: &ScanSpecification, lifting: Lifting) -> Option<Self> {
+        let keeps_filter = |lookup: &Lookup| {
+            let is_kept = |filter| lifting.find_lifted_comparison(lookup, filter).is_none();
+            lookup.kind != LookupKind::LeftOuter && lookup.dimension.filters.iter().any(is_kept)
+        };
+        let scan = sort_lookups(scan, keeps_filter)?;
         let schema = scan.build_input_schema().ok()?;
         let mut view = ScanSpecification { steps: Vec::new(), ..scan.clone() };
         let Reduction::Aggregates(aggregates) = &mut view.reduction else { return None };
@@ -140,13 +161,7 @@ impl Definition {
         let (lookup_index, mut lifted) = (self.view.list_lookups().count(), lookup.clone());
         lifted.dimension.filters.clear();
         for filter in &lookup.dimension.filters {
-            let columns = filter.0.column_refs();
-            // Any other join keeps the rows that fail the filter.
-            let comparison = Comparison::match_filter(&filter.0).filter(|comparison| {
-                lookup.kind == LookupKind::Inner
-                    && lifting.includes_comparison(comparison)
-                    && !columns.iter().any(|column| lookup.large_columns.contains(&column.name))
-            });
+            let comparison = lifting.find_lifted_comparison(lookup, filter);
             let Some(Comparison { operand, predicate, .. }) = comparison else {
                 lifted.dimension.filters.push(filter.clone());
                 continue;

@@ -1,7 +1,7 @@
 //! Partial aggregates: a repeated star query costs its changes, and not its rows (I10).
 //!
 //! A *view* is the aggregation of a fused scan without the literals that usually vary (`definition`,
-//! `linear_sum`). For its large segments, a node keeps the view's groups (`aggregation`), with the rows
+//! `linear_sum`, `lookup_order`). For its large segments, a node keeps the view's groups (`aggregation`), with the rows
 //! that they exclude and the cut at which the dimensions were read, which is their *label* (`partial`,
 //! `view`). The second query of a view computes them, or the first if that adds little, and merges those of similar segments (`build`).
 //!
@@ -28,6 +28,7 @@ mod dimensions;
 mod discards;
 mod known_rows;
 mod linear_sum;
+mod lookup_order;
 mod maintenance;
 mod merged_scan;
 mod partial;

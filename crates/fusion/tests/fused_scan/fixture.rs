@@ -175,6 +175,11 @@ impl Fixture {
         })
     }
 
+    /// Returns the number of interned dimension columns of all views.
+    pub fn count_view_columns(&self) -> usize {
+        self.executors.iter().map(|executor| list_view_values(executor).unwrap().len()).sum()
+    }
+
     /// Returns the size of the largest cache.
     pub fn limit_dimension_caches(&self, size_limit: usize) -> usize {
         let sizes =

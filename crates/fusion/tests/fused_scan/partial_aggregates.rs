@@ -229,6 +229,37 @@ async fn wait_until_served(fixture: &Fixture, sql: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_order_of_the_joins_uses_one_view() {
+    let mut fixture = start_fixture(1).await;
+    let mut random = StdRng::seed_from_u64(5);
+    let joins = [
+        "JOIN items i ON i.id = s.item_id AND category <> 'category-3'",
+        "JOIN stores st ON st.id = s.store_id AND length(region) + st.id > 9",
+        "LEFT JOIN makers m ON m.id = s.quantity",
+    ];
+    let build_sql = |joins: Vec<&str>| {
+        format!(
+            "SELECT region, country, sum(quantity * price), count(m.id) FROM sales s {} \
+             WHERE discount < cost AND quantity + store_id > 2 GROUP BY 1, 2",
+            joins.join(" ")
+        )
+    };
+    let queries = joins.into_iter().permutations(joins.len()).map(build_sql).collect_vec();
+    let describe_scan = |sql: &String| fixture.describe_leaves(sql, Mode::PartialAggregates);
+    assert!(queries.iter().map(describe_scan).all_unique());
+    let mut column_counts = Vec::new();
+    for sql in &queries {
+        compare_with_scan(&fixture, sql).await;
+        column_counts.push(fixture.count_view_columns());
+        let mutations = generate_changes(&fixture, &mut random);
+        let token = fixture.cluster.commit_visibly(mutations).await;
+        fixture.runner.read_plan.cut.join(&token);
+    }
+    assert!(column_counts[0] > 0 && column_counts.iter().all_equal(), "{column_counts:?}");
+    fixture.cluster.shutdown().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn query_with_other_literals_after_changes_reads_few_rows() {
     let (mut fixture, mut random) = (start_fixture(3).await, StdRng::seed_from_u64(1));
     for template in &QUERIES[..5] {
