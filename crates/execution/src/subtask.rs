@@ -49,8 +49,15 @@ impl TaskEnvironment {
         let is_local = node == executor.get_node_id();
         let kind = if is_local { TaskKind::Ordinary } else { TaskKind::RemoteSubtask };
         let partitions = self.assignment.partitions.clone();
-        let assignment =
-            TaskAssignment { partitions, kind, hedged_node, inputs, key_inputs, ..self.assignment };
+        let assignment = TaskAssignment {
+            partitions,
+            kind,
+            hedged_node,
+            short_straggler: None,
+            inputs,
+            key_inputs,
+            ..self.assignment
+        };
         let request = TaskRequest { assignment, stage };
         let reply = match is_local {
             // A hedge that waited on the query threads would keep its own query from being idle.

@@ -60,8 +60,8 @@ pub struct TaskAssignment {
     pub kind: TaskKind,
     /// The node of the slow attempt, if this one is a hedge.
     pub hedged_node: Option<NodeId>,
-    /// The same for an attempt that replaces a late one of a short stage, and waits for no idle node. It follows
-    /// the request in its message, where protocol version 8 ignores it.
+    /// The same for an attempt that replaces a late one of a short stage, and waits for no idle node. Only the hedge
+    /// of a stalled task has both. It follows the request in its message, where protocol version 8 ignores it.
     #[serde(skip)]
     pub short_straggler: Option<NodeId>,
     pub inputs: Vec<StageInput>,
@@ -125,7 +125,9 @@ pub async fn serve_task(executor: Arc<Executor>, request: Bytes) -> Bytes {
 
 /// Runs `request` on this node.
 pub async fn run_request(executor: Arc<Executor>, request: TaskRequest) -> TaskReply {
-    if let Some(node) = request.assignment.hedged_node {
+    if let TaskAssignment { hedged_node: Some(node), short_straggler: None, .. } =
+        request.assignment
+    {
         delay_hedge(&executor, node).await;
     }
     match open_environment(executor.clone(), request) {

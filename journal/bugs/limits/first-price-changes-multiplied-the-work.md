@@ -24,7 +24,7 @@ The first query of a kind at a coordinator takes one more round trip within its 
 
 **Tests.** `sql/test_first_price_changes.py`, `test_first_queries_of_other_coordinators_share_the_executions_of_a_known_scan` in `sql/test_delegated_scans.py`, and the test of the lock in `view.rs`.
 The concurrent test of the first file also passes on the earlier code in most runs, because its build is short.
-No test covers the wait of a hedge. The log of a run on nine nodes showed it, and one build with all keys on each replica.
+The tests in `standby.rs` cover how long a hedge waits, on virtual time, but not its call by a task. The log of a run on nine nodes showed it, and one build with all keys on each replica.
 A wrong guess cost some time: a second replacement in the new test was not a race, but compaction rewriting the last loaded segments.
 
 **Measurements.** Optimized builds of ce749f5a and a042a5a4 alternated twice on three local nodes with 2.5e7 sales each. Each node had one core, and one was stopped for 70% of the time. `rumordb-bench drive` changed
@@ -36,4 +36,4 @@ A wrong guess cost some time: a second replacement in the new test was not a rac
 | a start without saved partial aggregates, 10 queries a second | 0.91 / 6.6, 0.97 / 21.8 | 0.45 / 5.5, 0.49 / 5.2 |
 
 **Open.** In two such starts of a less optimized build, a few queries took about a minute. In the one that was traced, the slow node had coordinated them, and had given two or all three tasks to itself,
-presumably because it suspected the others. A stage is hedged only once half of its tasks have ended.
+presumably because it suspected the others. A stage was hedged only once half of its tasks had ended. [That is fixed](slow-coordinator-kept-all-tasks.md).

@@ -394,6 +394,14 @@ impl Scheduler {
                             .extend(nodes.filter(|&&node| !self.liveness.is_responsive(node)));
                     }
                     self.start_attempts(now, id, lateness, &mut running_counts);
+                    if typical_attempt.is_none() {
+                        self.hedge_on_skipped_node(
+                            now,
+                            id,
+                            &mut running_counts,
+                            &mut watched_nodes,
+                        );
+                    }
                 }
             }
         }
@@ -484,7 +492,7 @@ impl Scheduler {
                 self.start_attempt(now, id, node, None, running_counts);
             }
         }
-        let is_stalled = lateness == Some(Lateness::Stalled);
+        let is_stalled = lateness.is_some_and(Lateness::is_stalled);
         let max_count = if is_stalled { MAX_REFUSAL_COUNT - 1 } else { required_count };
         if lateness.is_some() && (required_count..=max_count).contains(&live_count) {
             // By the time that one relay reports a straggler, the members of the others have most
@@ -501,6 +509,27 @@ impl Scheduler {
                 self.hedge_credit -= usize::from(lateness.is_some_and(Lateness::uses_credit));
                 self.start_attempt(now, id, node, lateness, running_counts);
             }
+        }
+    }
+
+    /// Probes the suspected node whose task `id` another node runs beside its own, and hedges the task there
+    /// once it answers. A slow coordinator suspects healthy nodes, and then completes no task to compare with.
+    fn hedge_on_skipped_node(
+        &mut self,
+        now: Duration,
+        id: TaskId,
+        running_counts: &mut BTreeMap<NodeId, usize>,
+        watched_nodes: &mut Vec<NodeId>,
+    ) {
+        let node = self.stages[id.stage].find_skipped_node(now, id.index, running_counts);
+        let is_allowed = |node: &_| self.hedge_credit > 0 && !self.slow_nodes.contains(node);
+        let Some(node) = node.filter(is_allowed) else { return };
+        if !self.liveness.is_responsive(node) {
+            watched_nodes.push(node);
+        } else if !running_counts.contains_key(&node) {
+            self.stages[id.stage].hedged_tasks.insert(id.index);
+            self.hedge_credit -= 1;
+            self.start_attempt(now, id, node, Some(Lateness::Stalled), running_counts);
         }
     }
 
@@ -541,6 +570,11 @@ impl Scheduler {
             input_size = input_size.saturating_add(output.get_byte_count(task.index));
         }
         let is_retry = self.get_task(task).has_started;
+        if !is_retry {
+            let best_node = self.get_candidates(task).first().copied();
+            self.get_task_mut(task).skipped_node =
+                best_node.filter(|&node| !self.liveness.is_responsive(node));
+        }
         let state = Attempt {
             id: attempt,
             node,

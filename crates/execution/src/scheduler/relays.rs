@@ -41,7 +41,7 @@ impl Scheduler {
         self.overtaken_relays.iter().copied()
     }
 
-    /// Returns the node of the slow attempt of `task`, if `attempt` is a hedge that waits for an idle node.
+    /// Returns the node of the slow attempt of `task`, if `attempt` is a hedge but no early one of a short stage.
     pub fn find_hedged_node(&self, task: TaskId, attempt: AttemptId) -> Option<NodeId> {
         let is_hedged = self.stages[task.stage].hedged_tasks.contains(&task.index);
         let (first, later) = self.get_task(task).attempts.split_first()?;
@@ -57,7 +57,8 @@ impl Scheduler {
             return self.find_late_replica(task).filter(is_replaced);
         }
         let reason = later.iter().find(|other| other.id == attempt)?.hedge_reason;
-        (reason == Some(Lateness::ShortStraggler)).then_some(first.node)
+        matches!(reason, Some(Lateness::ShortStraggler | Lateness::ShortStalled))
+            .then_some(first.node)
     }
 
     /// Returns whether `node` is neither suspected nor slow.

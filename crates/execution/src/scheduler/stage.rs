@@ -39,12 +39,18 @@ pub(super) enum Lateness {
     Straggler,
     /// Neither the completed hedges of other tasks nor an earlier one of this task prevent the attempt.
     Stalled,
+    /// It is stalled in a short stage, so the attempt does not wait for an idle node either.
+    ShortStalled,
 }
 
 impl Lateness {
     /// Returns whether the hedge counts against the limit for all queries of the coordinator.
     pub fn uses_credit(self) -> bool {
         self != Self::Straggler
+    }
+
+    pub fn is_stalled(self) -> bool {
+        matches!(self, Self::Stalled | Self::ShortStalled)
     }
 }
 
@@ -72,6 +78,8 @@ pub(super) struct TaskState {
     pub refusals: Vec<(NodeId, SqlError)>,
     /// One entry for each attempt or output that was lost. These nodes are tried last.
     pub failed_nodes: Vec<NodeId>,
+    /// The best candidate, if it was suspected at the first attempt and has had none since.
+    pub skipped_node: Option<NodeId>,
     assigned_node: Option<NodeId>,
 }
 
@@ -153,6 +161,7 @@ impl StageState {
         let task = &mut self.tasks[index];
         task.attempts.push(attempt);
         task.has_started = true;
+        task.skipped_node.take_if(|node| *node == attempt.node);
         if let Some(previous_node) = task.assigned_node.replace(attempt.node) {
             *self.assigned_counts.entry(previous_node).or_default() -= 1;
         }
@@ -205,13 +214,10 @@ impl StageState {
             size_ratio < STRAGGLER_RATIO && attempt.input_size < MAX_PROMPT_HEDGE_INPUT_SIZE;
         // A fifth of the tasks covers the batch of one relay.
         let hedge_budget = (self.tasks.len() / if attempt.relay.is_some() { 5 } else { 10 }).max(2);
+        let is_short = attempt.input_size == 0 && self.is_short(typical);
         if task.attempts.len() == 1 && self.hedged_tasks.len() < hedge_budget {
             let short_limit = typical.duration + typical.duration.max(SHORT_STAGE_MARGIN);
-            if has_credit
-                && attempt.input_size == 0
-                && self.is_short(typical)
-                && (attempt.is_late || age > short_limit)
-            {
+            if has_credit && is_short && (attempt.is_late || age > short_limit) {
                 return Some(Lateness::ShortStraggler);
             }
             if !task.failed_nodes.is_empty()
@@ -226,7 +232,21 @@ impl StageState {
         (has_credit
             && age.as_secs_f64() > limit_seconds * STALL_RATIO
             && (task.attempts.len() > 1 || count_running_hedges() < hedge_budget))
-            .then_some(Lateness::Stalled)
+            .then_some(if is_short { Lateness::ShortStalled } else { Lateness::Stalled })
+    }
+
+    /// Returns the [`TaskState::skipped_node`] of task `index`, if its only attempt has run for
+    /// [`STRAGGLER_MARGIN`] on a node that has further attempts.
+    pub fn find_skipped_node(
+        &self,
+        now: Duration,
+        index: usize,
+        running_counts: &BTreeMap<NodeId, usize>,
+    ) -> Option<NodeId> {
+        let task = &self.tasks[index];
+        let [attempt] = &task.attempts[..] else { return None };
+        let shares_node = running_counts.get(&attempt.node).is_some_and(|&count| count > 1);
+        task.skipped_node.filter(|_| shares_node && now > attempt.started_at + STRAGGLER_MARGIN)
     }
 
     fn is_short(&self, typical: TypicalAttempt) -> bool {

@@ -360,6 +360,45 @@ fn task_whose_hedge_stalls_too_runs_on_the_third_replica() {
     assert!(simulation.now < Duration::from_secs(2), "{:?}", simulation.now);
 }
 
+#[test]
+fn no_hedge_of_a_short_stage_waits_for_an_idle_node() {
+    let (mut scheduler, mut stragglers) = (build_short_scan(64).scheduler, Vec::new());
+    for now in (0..3000).step_by(10).map(Duration::from_millis) {
+        for action in scheduler.poll_actions(now).unwrap() {
+            match action {
+                Action::Start(Dispatch { attempt, task, .. }) if task.index == 3 => {
+                    stragglers.push(scheduler.find_short_straggler(task, attempt))
+                }
+                Action::Start(Dispatch { attempt, .. }) => {
+                    scheduler.handle_completion(now, attempt, OutputLocation::Inline, vec![1]);
+                }
+                Action::Probe(node) => scheduler.handle_probe_result(now, node, true),
+                _ => {}
+            }
+        }
+    }
+    let first_replica = Layout::build_uniform(30, 3).partitions[3].replicas[0];
+    assert_eq!(stragglers, [None, Some(first_replica), Some(first_replica)]);
+}
+
+#[test]
+fn tasks_of_a_slow_coordinator_are_hedged_on_the_nodes_that_it_has_wrongly_suspected() {
+    let scan = build_partition_stage(&Layout::build_uniform(3, 3), 1, true);
+    let (stages, other_nodes) = (vec![scan, build_last_stage()], [NodeId(1), NodeId(2)]);
+    for (condition, expected_nodes) in [(HEALTHY, &other_nodes[..]), (Condition::Paused, &[])] {
+        let mut simulation = Simulation::new(stages.clone());
+        let descriptors = stages.iter().map(|stage| stage.descriptor.clone()).collect();
+        simulation.scheduler = Scheduler::new(descriptors, COORDINATOR, other_nodes);
+        simulation.scheduler.set_hedge_credit(64);
+        let mut faults = other_nodes.map(|node| (0, node, condition)).to_vec();
+        faults.push((0, COORDINATOR, Condition::Running { slowdown: 200 }));
+        simulation.run_query(&faults).unwrap();
+        let hedges = simulation.dispatches.iter().filter(|dispatch| dispatch.is_retry);
+        let nodes = hedges.map(|dispatch| dispatch.node).unique().sorted().collect_vec();
+        assert_eq!(nodes, expected_nodes);
+    }
+}
+
 /// Returns a random tree of stages.
 fn generate_stages(random: &mut StdRng, layout: &Layout) -> Vec<ModelStage> {
     let last_index = random.random_range(1..5);
