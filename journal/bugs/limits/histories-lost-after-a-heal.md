@@ -30,6 +30,6 @@ Replication did not lag there, so the old build recovered within 10 s. The colla
 
 **Cost.** A history can take twice the memory. A request with a label that is too old for a history waits for one failed call, at most 2 s, before it asks the owners.
 
-**Test.** `queries_below_the_floor_of_the_histories_share_a_call`. No test covers the limit on gathers.
+**Test.** `queries_below_the_floor_of_the_histories_share_a_call`. `gathers_call_no_relay_while_the_node_runs_the_maximum_number` covers the limit on gathers.
 
-**What remains.** A history cannot span more than about 256 commits of one partition in one call. The relay of a query keeps a failed gather, so a retry at that relay fails at once.
+**What remains.** A history cannot span more than about 256 commits of one partition in one call. [The relay of a query kept a failed gather](relay-kept-a-failed-gather.md), which is fixed.

@@ -87,9 +87,12 @@ async fn relay_query(
 ) -> SharedResult {
     let relay = executor.get_query_state::<QueryRelay>(query);
     let mut last_gather = relay.last_gather.subscribe();
+    // A failure answers only the requests that have waited for it, so that a retry reaches the owners.
+    let mut has_waited = false;
     let is_sufficient = |gather: &Option<(RowRequest, SharedResult)>| {
+        let shares_failure = std::mem::replace(&mut has_waited, true);
         gather.as_ref().is_some_and(|(gathered, result)| {
-            result.as_ref().ok().is_none_or(|response| {
+            result.as_ref().map_or(shares_failure, |response| {
                 includes_request(gathered, response, request)
                     && !lacks_changes_of_newer_label(gathered, response, request)
             })
@@ -201,7 +204,10 @@ async fn gather_refresh_batch(executor: Arc<Executor>) -> SqlResult<GatheredBatc
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::future::join_all;
     use rumordb_execution::ExecutorOptions;
     use rumordb_replication::testing::TestCluster;
     use rumordb_replication::testing::table::{SCHEMA, build_insertion};
@@ -209,6 +215,15 @@ mod tests {
 
     use super::super::protocol::{TableRequest, project_schema};
     use super::*;
+
+    /// Returns the request for the rows of [`SCHEMA`] that differ between `label` and `cut`.
+    pub fn build_request(label: &Cut, cut: &Cut) -> RowRequest {
+        let mut request = RowRequest { cut: cut.clone(), label: None, tables: Vec::new() };
+        let schema = project_schema(&SCHEMA, SCHEMA.columns.iter());
+        let label = CutRange::from_cut(&label.vector);
+        request.extend_request(Some(&label), &[TableRequest { schema, keys: Vec::new() }]);
+        request
+    }
 
     /// Returns the number of changed rows, unless they were too many.
     fn count_changes(result: SharedResult) -> Option<usize> {
@@ -227,13 +242,8 @@ mod tests {
             cut.join(&cuts[cuts.len() - 1]);
             cuts.push(cut);
         }
-        let [old_request, new_request] = [&cuts[1], &cuts[2]].map(|label| {
-            let mut request = RowRequest { cut: cuts[3].clone(), label: None, tables: Vec::new() };
-            let schema = project_schema(&SCHEMA, SCHEMA.columns.iter());
-            let label = CutRange::from_cut(&label.vector);
-            request.extend_request(Some(&label), &[TableRequest { schema, keys: Vec::new() }]);
-            request
-        });
+        let [old_request, new_request] =
+            [&cuts[1], &cuts[2]].map(|label| build_request(label, &cuts[3]));
 
         let (old_result, new_result) = tokio::join!(
             relay_refresh(&executor, &old_request),
@@ -244,6 +254,29 @@ mod tests {
         for (request, expected) in [(&old_request, None), (&new_request, Some(5))].repeat(2) {
             assert_eq!(count_changes(relay_query(&executor, query, request).await), expected);
         }
+        cluster.shutdown().await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn concurrent_requests_share_a_failed_gather_and_a_retry_does_not() {
+        let cluster = TestCluster::start(1, 1).await;
+        let node = cluster.list_nodes().remove(0);
+        let executor = Executor::start(node, ExecutorOptions::default(), Vec::new()).unwrap();
+        let call_count = Arc::new(AtomicUsize::new(0));
+        let handler_count = Arc::clone(&call_count);
+        executor.get_network().register_handler(ROW_SERVICE, move |_, _| {
+            handler_count.fetch_add(1, Relaxed);
+            tokio::time::sleep(Duration::from_millis(10)).map(|()| Bytes::new())
+        });
+        let label = cluster.commit_visibly(vec![build_insertion(0..1, 0)]).await;
+        let mut cut = cluster.commit_visibly(vec![build_insertion(1..6, 0)]).await;
+        cut.join(&label);
+        let (request, query) = (build_request(&label, &cut), QueryId::generate_random());
+        let results = join_all([(); 8].map(|()| relay_query(&executor, query, &request))).await;
+        assert!(results.iter().all(Result::is_err));
+        assert!(call_count.load(Relaxed) < results.len());
+        start_row_service(&executor);
+        assert_eq!(count_changes(relay_query(&executor, query, &request).await), Some(5));
         cluster.shutdown().await;
     }
 }

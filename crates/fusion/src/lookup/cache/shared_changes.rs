@@ -208,3 +208,53 @@ fn has_rows_at_cut(response: &RowResponse, request: &RowRequest, range: &CutRang
     };
     request.tables.iter().all(has_rows) && response.range.contains_range(range)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use bytes::Bytes;
+    use futures::future::join_all;
+    use rumordb_execution::{Executor, ExecutorOptions};
+    use rumordb_replication::testing::TestCluster;
+    use rumordb_types::Cut;
+
+    use super::super::protocol::ROW_SERVICE;
+    use super::super::relay::tests::build_request;
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn gathers_call_no_relay_while_the_node_runs_the_maximum_number() {
+        let (cluster, call_count) =
+            (TestCluster::start(21, 3).await, Arc::<AtomicUsize>::default());
+        for node in cluster.list_nodes() {
+            let call_count = Arc::clone(&call_count);
+            node.get_network().register_handler(ROW_SERVICE, move |_, _| {
+                call_count.fetch_add(1, Relaxed);
+                async { Bytes::new() }
+            });
+        }
+        let node = cluster.list_nodes().remove(0);
+        let read_plan = node.choose_cut(&Cut::default()).await.unwrap();
+        let request = build_request(&read_plan.cut, &read_plan.cut);
+        let executor = Executor::start(node, ExecutorOptions::default(), Vec::new()).unwrap();
+        let caller =
+            RowCaller { executor, query: QueryId::generate_random(), read_plan, environment: None };
+        let admit_gather = |_| caller.admit_gather(&request);
+        let admissions = join_all((0..MAX_RUNNING_GATHER_COUNT).map(admit_gather)).await;
+        let start_time = Instant::now();
+        let end_running_gathers = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            // A stall of this process can outlast the wait for a permit.
+            assert!(call_count.load(Relaxed) == 0 || start_time.elapsed() > PERMIT_TIMEOUT / 2);
+            drop(admissions);
+        };
+        _ = tokio::join!(
+            caller.gather_shared_changes(request.clone()),
+            caller.gather_changes_at_cut(request.clone()),
+            end_running_gathers
+        );
+        assert!(call_count.load(Relaxed) >= 2);
+        cluster.shutdown().await;
+    }
+}
