@@ -166,10 +166,10 @@ So the collapse under writes is gone, and the warm median is at eight times its 
 
 - **The heal started a second collapse.** Each node had about 100 running queries, the histories answered nothing, and each node asked the owners 60 times a second. The lag grew by a second each second although no commit was missing,
   and a fifth of that run's writes were never sent. Two minutes after the last client had gone, a node still sent 5 to 9 MB/s of queries' messages and 3 to 23 MB/s of control messages, and a query timed out. An `ADD COLUMN` ran 45 s after the heal, when the collapse had begun.
-- **The first minute of price changes is slow.** The first queries ended together after 15 s. A few later ones waited for 20 to 56 s and ended together too, while equal ones beside them took under 2 s.
-- **Six queries in the cut-off region waited for 15 to 27 s,** and ended at one moment.
-- **Two idle queries spent 5,005 ms in messages and queues** after a repeated task, which looks like a timer.
-- **The commits of n4 fell behind** throughout the first 265 s, by up to 34 s, although its log reported only one slow write. The cause is unknown.
+- **The first minute of price changes is slow.** The first queries ended together after 15 s. A few later ones waited for 20 to 56 s and ended together too, while equal ones beside them took under 2 s. [Their coordinators had another join order](../bugs/limits/join-order-of-a-few-coordinators-built-a-second-view.md).
+- **Six queries in the cut-off region waited for 15 to 27 s,** and ended at one moment. They had the same coordinators.
+- **Two idle queries spent 5,005 ms in messages and queues** after a repeated task, which [was a timer](../bugs/limits/stalled-short-task-waited-for-an-idle-node.md).
+- **The commits of n4 fell behind** throughout the first 265 s, by up to 34 s, although its log reported only one slow write. [They were those of one connection](../bugs/limits/one-connection-fell-behind.md).
 - My guess from the third run was wrong for that run: its requests at the owners had stopped growing, and its load was 12,000 to 18,000 control messages a second at each node. I had not compared the counters that I had fetched.
 - The dashboard mix, 1,000 queries a second and a restart of all nodes did not run, because the cluster had collapsed.
 

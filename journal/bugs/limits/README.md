@@ -15,18 +15,23 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [The histories did not answer after a heal](histories-lost-after-a-heal.md)
 - [Idle HTTP connections made a node refuse writes](idle-http-connections.md)
 - [Resident memory that no query held](idle-resident-memory.md)
+- [The join order of a few coordinators built a second view on all nodes](join-order-of-a-few-coordinators-built-a-second-view.md)
 - [A join repeated the long values of a small table for a whole vector](join-repeated-long-values.md)
 - [A `CUBE` of 12 keys took a node past twice its memory limit](large-cube.md)
 - [A long history after an expiry exceeds the memory limit](long-history-after-expiry.md)
 - [Eight lateral joins failed with 54001](many-lateral-joins.md)
+- [The commits of one node fell behind by 34 s](one-connection-fell-behind.md)
 - [Parsed statements were outside the memory limit](parsed-statement-memory.md)
 - [Sixteen timed-out statements blocked the writes of a node](planning-blocks-writes.md)
 - [One call with two long arguments ignored its timeout](quadratic-calls-ignored-timeouts.md)
+- [The relay of a query kept a failed gather](relay-kept-a-failed-gather.md)
 - [Writes by key loaded all their stored rows unreserved](rows-read-by-key-memory.md)
 - [The savepoints of a transaction had no reservation](savepoints-had-no-reservation.md)
 - [A scan of large values took a node past its memory limit](scan-of-large-values.md)
 - [Nodes that were always a little late were never avoided](slightly-late-nodes-were-never-avoided.md)
+- [A slow coordinator gave itself all tasks, and no other node repeated them](slow-coordinator-kept-all-tasks.md)
 - [A spilling query made a node refuse writes](spill-fills-disk.md)
+- [The third attempt of a short task waited 5 s for an idle node](stalled-short-task-waited-for-an-idle-node.md)
 - [`pg_terminate_backend` did not end a client that does not read](terminate-unread-connection.md)
 - [A query string failed with 57014 after its commit](timeout-after-the-commit-of-a-query-string.md)
 - [A cancelled window keeps its query thread](uncancelled-moving-frame.md)
