@@ -5,8 +5,8 @@
 //! and gives out no others until it knows the outcome. So a write precedes the last check of the copy,
 //! or follows the copy and finds it in the catalog.
 //!
-//! If the holder of a fence is down, or after [`LEASE_TIME`], a node learns the outcome from the others
-//! ([`outcome`]). During a network partition it cannot, and ends the fence, so that no write is refused. Such a
+//! If the holder of a fence is down, or after [`LEASE_TIME`], a node revokes the fence and learns the outcome from
+//! the others ([`outcome`]). During a network partition it cannot, and ends the fence, so that no write is refused. Such a
 //! write is listed as a conflict if the copy has committed.
 
 mod outcome;
@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rumordb_network::ServiceId;
 use rumordb_replication::service::{Service, encode_message};
-use rumordb_replication::{CommitRequest, NodeState};
+use rumordb_replication::{CommitFence, CommitRequest, NodeState};
 use rumordb_types::{NodeId, SqlResult, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -29,10 +29,7 @@ const SERVICE: Service<Request> = Service::new(ServiceId(73));
 const LEASE_TIME: Duration = Duration::from_secs(10);
 /// How long a fence waits for the guards that precede it.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// It leaves a commit the other half of the time for which a node keeps the fence of a silent holder.
-const MAX_ANSWER_AGE: Duration = outcome::MIRROR_DELAY.checked_div(2).unwrap();
-/// If this many renewals in succession are slow, the links are, and no pause has ended the fence.
-const MAX_RENEWAL_COUNT: usize = 3;
+const RENEWAL_INTERVAL: Duration = LEASE_TIME.checked_div(4).unwrap();
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
@@ -40,8 +37,8 @@ enum Request {
     Add(FenceScope),
     Remove(u64),
     Renew(u64),
-    /// Ends the lease, because the commit has failed but may still apply.
-    Expire(u64),
+    /// Ends the lease for good, and with it the mirroring of the commit. That applies if a node already has it.
+    Revoke(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,7 +68,8 @@ struct FenceState {
 
 struct LocalFence {
     scope: FenceScope,
-    lease_end: Instant,
+    /// It is `None` once the fence is revoked.
+    lease_end: Option<Instant>,
     /// Whether its copy has passed the last check, so that the fence must survive a restart.
     is_renewed: bool,
 }
@@ -87,6 +85,17 @@ enum CommitState {
     NotRequested,
     Requested,
     Committed,
+}
+
+/// The result of [`Fence::renew_lease`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Renewal {
+    /// Every node has the fence, and has stored it.
+    Complete,
+    /// That holds for the nodes that have answered, but not all have.
+    Incomplete,
+    /// A node has revoked or lost the fence, so a write may have passed it.
+    Refused,
 }
 
 /// Keeps copies of some tables from committing, until it is dropped.
@@ -135,11 +144,17 @@ impl Maintenance {
         self.fences.state.lock().fences.retain(|fence| fence.scope.guard_id != guard_id);
     }
 
-    /// Starts the lease of a fence again, and stores the fence. Returns false if a guard may already have passed it.
+    fn revoke_fence(&self, guard_id: u64) {
+        let mut state = self.fences.state.lock();
+        state.find_fence(guard_id).into_iter().for_each(|fence| fence.lease_end = None);
+        self.replication.set_fence_admission(guard_id, false);
+    }
+
+    /// Starts the lease of a fence again, and stores the fence. Returns false if it is revoked or has ended.
     async fn renew_fence(self: &Arc<Self>, guard_id: u64) -> SqlResult<bool> {
-        let was_renewed = self.fences.state.lock().find_fence(guard_id).map(|fence| {
-            fence.lease_end = Instant::now() + LEASE_TIME;
-            std::mem::replace(&mut fence.is_renewed, true)
+        let was_renewed = self.fences.state.lock().find_fence(guard_id).and_then(|fence| {
+            *fence.lease_end.as_mut()? = Instant::now() + LEASE_TIME;
+            Some(std::mem::replace(&mut fence.is_renewed, true))
         });
         if was_renewed == Some(false) {
             self.save_fences().await?;
@@ -158,8 +173,9 @@ impl Maintenance {
             if fences.iter().any(|other| is_rival(other.scope.guard_id, &other.scope.ids)) {
                 return false;
             }
-            let lease_end = start_time + LEASE_TIME;
+            let lease_end = Some(start_time + LEASE_TIME);
             fences.push(LocalFence { scope: scope.clone(), lease_end, is_renewed: false });
+            self.replication.set_fence_admission(scope.guard_id, true);
         }
         tokio::spawn(outcome::watch_fence(Arc::downgrade(self), scope.clone()));
         while self.lock_fences().guarded_ids.iter().any(|(&guard_id, ids)| is_rival(guard_id, ids))
@@ -219,29 +235,42 @@ impl Drop for WriteGuard {
 }
 
 impl Fence {
-    /// Starts its lease again, and returns whether every node still has it, and has stored it. A pause of this
-    /// node, or the restart of another, can have ended it. So answers that are older than [`MAX_ANSWER_AGE`] are
-    /// requested again.
-    pub async fn renew_lease(&mut self) -> bool {
-        let replication = &self.maintenance.replication;
-        for _ in 0..MAX_RENEWAL_COUNT {
-            self.start_time = Instant::now();
-            let request = Request::Renew(self.guard_id);
-            let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
-            let renewal_count = answers.iter().filter(|(_, is_renewed)| *is_renewed).count();
-            if renewal_count < replication.list_node_states().len() {
-                return false;
-            } else if self.start_time.elapsed() < MAX_ANSWER_AGE {
-                break;
-            }
+    /// Starts its lease again at all nodes. A pause of this node, or the restart of another, can have ended it.
+    pub async fn renew_lease(&mut self) -> Renewal {
+        let (replication, start_time) = (&self.maintenance.replication, Instant::now());
+        let request = Request::Renew(self.guard_id);
+        let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
+        if answers.iter().any(|(_, is_renewed)| !is_renewed) {
+            Renewal::Refused
+        } else if answers.len() < replication.list_node_states().len() {
+            Renewal::Incomplete
+        } else {
+            self.start_time = start_time;
+            Renewal::Complete
         }
-        true
+    }
+
+    /// Runs `future`, and meanwhile renews the lease periodically, except while the disk of this node hangs.
+    pub async fn keep_lease<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let renewals = async {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                if !self.maintenance.replication.get_view().is_disk_hung {
+                    self.renew_lease().await;
+                }
+            }
+        };
+        tokio::select! {
+            output = future => output,
+            output = renewals => output,
+        }
     }
 
     /// Must precede the `request` of the copy's commit. That then reaches a mirror before this node's log, so the
-    /// other nodes can learn its outcome after a crash.
-    pub fn announce_commit(&mut self, request: &mut CommitRequest) {
-        (self.commit_state, request.is_mirrored_first) = (CommitState::Requested, true);
+    /// other nodes can decide its outcome. Without `needs_mirror`, an isolated node commits it nevertheless.
+    pub fn announce_commit(&mut self, request: &mut CommitRequest, needs_mirror: bool) {
+        self.commit_state = CommitState::Requested;
+        request.fence = Some(CommitFence { id: self.guard_id, needs_mirror });
     }
 
     /// Records that the copy is in the catalog of this node. Returns whether no node can have left the fence.
@@ -260,7 +289,7 @@ impl Drop for Fence {
         }
         let request = match self.commit_state {
             CommitState::NotRequested => Request::Remove(self.guard_id),
-            CommitState::Requested => Request::Expire(self.guard_id),
+            CommitState::Requested => Request::Revoke(self.guard_id),
             CommitState::Committed => return,
         };
         let replication = self.maintenance.replication.clone();
@@ -277,10 +306,8 @@ async fn answer_request(maintenance: Arc<Maintenance>, request: Request) -> SqlR
     Ok(match request {
         Request::Add(scope) => encode_message(&SqlResult::Ok(maintenance.add_fence(scope).await)),
         Request::Renew(guard_id) => encode_message(&maintenance.renew_fence(guard_id).await),
-        Request::Expire(guard_id) => {
-            if let Some(fence) = maintenance.fences.state.lock().find_fence(guard_id) {
-                fence.lease_end = Instant::now();
-            }
+        Request::Revoke(guard_id) => {
+            maintenance.revoke_fence(guard_id);
             encode_message(&SqlResult::Ok(()))
         }
         Request::Remove(guard_id) => {

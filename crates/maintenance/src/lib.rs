@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 pub use erasure::{erase_deleted_values, wait_for_acknowledged_commits};
 pub use expiry::is_first_node;
-pub use fences::{Fence, WriteGuard};
+pub use fences::{Fence, Renewal, WriteGuard};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prometheus_client::metrics::counter::Counter;

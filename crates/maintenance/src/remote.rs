@@ -83,6 +83,8 @@ pub async fn fetch_time_reports(
 #[derive(Default)]
 pub struct AcknowledgedCommits {
     pub commits: VersionVector,
+    /// The same, with the commits of nodes with a hung disk that only their mirrors have stored.
+    pub logged_commits: VersionVector,
     pub answering_nodes: BTreeSet<NodeId>,
     /// The number of answers of nodes that have no sign of an old or empty disk.
     pub current_disk_count: usize,
@@ -106,7 +108,8 @@ pub async fn fetch_acknowledged_commits(replication: &Replication) -> Acknowledg
         acknowledged.current_disk_count += usize::from(is_disk_current);
         hung_nodes.extend((is_disk_current && is_disk_hung).then_some((node, cut.vector)));
     }
-    // A node acknowledges and publishes no commit that only its mirror has stored.
+    acknowledged.logged_commits.clone_from(&acknowledged.commits);
+    // A node acknowledges no commit that only its mirror has stored, and only a fenced one is published.
     for (node, stored) in hung_nodes {
         let limit_sequence = |(origin, sequence): (OriginId, u64)| match origin.get_node() == node {
             true => (origin, stored.get_sequence(origin)),

@@ -30,9 +30,17 @@ pub struct CommitRequest {
     pub mutations: Vec<Mutation>,
     /// The tagged fields that replicas store with the commit.
     pub metadata: Metadata,
-    /// Whether it enters the local log only after the wait for its mirror. If the node then crashes, either
-    /// another node has the commit, or it never applies.
-    pub is_mirrored_first: bool,
+    /// Makes it a *fenced commit*, which enters the local log only after the wait for its mirror.
+    pub fence: Option<CommitFence>,
+}
+
+/// Lets the other nodes decide that a commit never applies unless one of them already has it.
+#[derive(Clone, Copy, Debug)]
+pub struct CommitFence {
+    /// A mirror refuses the commit unless [`crate::Replication::set_fence_admission`] has admitted this id.
+    pub id: u64,
+    /// Whether the commit also fails if no mirror answers. Otherwise an isolated node acknowledges it.
+    pub needs_mirror: bool,
 }
 
 /// What a transaction has seen.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_value, encode_value};
 use crate::protocol::Lane;
-use crate::{CommitRequest, WriteOrder};
+use crate::{CommitFence, CommitRequest, WriteOrder};
 
 /// The largest encoded size of one transaction's writes, in bytes.
 pub const MAX_COMMIT_SIZE: usize = 768 << 20;
@@ -119,7 +119,7 @@ pub struct PreparedCommit {
     pub(crate) client: Option<ClientId>,
     /// How the commit follows the earlier writes of `client`.
     pub order: WriteOrder,
-    pub(crate) is_mirrored_first: bool,
+    pub(crate) fence: Option<CommitFence>,
     mutations: Vec<(Arc<TableSchema>, EncodedBody)>,
 }
 
@@ -185,7 +185,7 @@ impl PreparedCommit {
             ],
             client: request.client,
             order: WriteOrder::Known,
-            is_mirrored_first: request.is_mirrored_first,
+            fence: request.fence,
             mutations,
         })
     }

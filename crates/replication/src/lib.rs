@@ -25,9 +25,9 @@ pub mod testing;
 pub mod worker;
 
 pub use api::{
-    CATCH_UP_CALL_TIMEOUT, ClientToken, CommitReceipt, CommitRequest, ConfirmationRequest,
-    CutCompleteness, DeferredCommits, FrontierConfirmation, MirrorPlacement, NodeState, ReadCut,
-    ReadDeadline, ReadPlan, ReplicationOptions, WriteOrder,
+    CATCH_UP_CALL_TIMEOUT, ClientToken, CommitFence, CommitReceipt, CommitRequest,
+    ConfirmationRequest, CutCompleteness, DeferredCommits, FrontierConfirmation, MirrorPlacement,
+    NodeState, ReadCut, ReadDeadline, ReadPlan, ReplicationOptions, WriteOrder,
 };
 pub use batch::{MAX_COMMIT_SIZE, PreparedCommit};
 pub use driver::{Replication, ThreadPriority};

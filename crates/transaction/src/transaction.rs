@@ -151,14 +151,7 @@ impl PendingCommit {
             )
             .await;
         let metadata = self.validator.describe_name_use().build_metadata();
-        CommitRequest {
-            client,
-            token: token.clone(),
-            read_cut,
-            mutations,
-            metadata,
-            is_mirrored_first: false,
-        }
+        CommitRequest { client, token: token.clone(), read_cut, mutations, metadata, fence: None }
     }
 
     /// Marks `request` for the conflict rule of protocol version 9, unless that has no effect on its writes.

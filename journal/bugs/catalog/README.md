@@ -76,7 +76,7 @@ These entries cover DDL beside other sessions, renames, reloads and privileges.
 - [The `DROP` of a rotated table did not list its staged late rows](staged-rows-are-never-late.md)
 - [After a rename, the rows of `VACUUM FULL` counted as late writes](vacuum-full-counts-as-late.md)
 - [A copy that commits just before a crash removes the writes of the outage](crash-during-the-commit-of-a-copy.md)
-- [A hung disk at the copying node turns inserts into conflicts](hung-disk-during-the-commit-of-a-copy.md)
+- [A hung disk or a pause of the copying node turned inserts into conflicts](hung-disk-during-the-commit-of-a-copy.md)
 - [A cursor returned rows to the former owner of a dropped table](cursor-of-a-dropped-table.md)
 - [`CREATE INDEX` without a name failed after a table rotation](generated-index-name-in-use.md)
 - [A column name with two quotes made every backup fail](quotes-in-formatted-definitions.md)

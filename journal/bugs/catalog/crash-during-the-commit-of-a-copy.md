@@ -22,11 +22,11 @@
 **What was rejected.** An earlier analysis called the crash equal to a network partition. That holds only if the local write can precede the mirror's.
 Voiding the copy at the restart would void the acknowledged commits after it in its origin. A veto of the other nodes in the catalog would apply the rest of its transaction without it.
 
-**What remains.** If the holder is cut off or paused for some seconds between the renewal and the arrival of its commit at a mirror, the copy applies later and the writes meanwhile are listed.
+**What remained,** until a [later fix](hung-disk-during-the-commit-of-a-copy.md). If the holder is cut off or paused for some seconds between the renewal and the arrival of its commit at a mirror, the copy applies later and the writes meanwhile are listed.
 The others cannot tell that from a crash, and must accept writes. A cut-off holder acknowledges alone. A paused one could still abort, but only if all its possible mirrors agreed to refuse the batch.
 
 **Cost.** Each copy writes a small file twice at every node, and fails with `58R01` if a node cannot. Its two log writes are serial, and the node's other commits of that lane wait for both.
 After a fault during the commit of a copy, the writes to its table wait at least 2 s longer.
 
-**Tests.** `tests/system/catalog/test_crash_during_copy.py`. Its four cases with a crash failed before the fix. The pause is an expected failure, and no test shows the repeated renewal, whose window is a few milliseconds.
+**Tests.** `tests/system/catalog/test_crash_during_copy.py`. Its four cases with a crash failed before the fix. That later fix has replaced the repeated renewal.
 The simulator's 226 tests also passed in one run in which every third commit of its histories went to its mirror first.

@@ -1,4 +1,4 @@
-"""The writes after the crash of a node that commits a table copy stay in their table."""
+"""The writes after a crash, a pause or an isolation of a node that commits a table copy stay in their table."""
 
 import os
 import signal
@@ -7,13 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from support.cluster import fetch_value, wait_until
+from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import capture_error
-from support.large_writes import connect_client, publish_writes, start_clients
+from support.large_writes import LARGE_ROW_COUNT, connect_client, publish_writes, start_clients
 from support.network_faults import drop_packets
 from support.node_states import wait_for_down_nodes
 
 ATTEMPT_COUNT = 12
+COPY = [
+    "CREATE TABLE sales (id int PRIMARY KEY, quantity int)",
+    "BEGIN; ALTER TABLE sales ALTER quantity SET NOT NULL",
+]
 
 
 def fetch_alteration_state(connection):
@@ -59,13 +63,11 @@ def test_inserts_during_the_outage_of_a_copying_node_stay(start_cluster, constra
 
 
 @contextmanager
-def start_unsent_copy(cluster, migrator, pool):
-    """Only small packets leave n0, so it passes all checks of a copy, but no node receives the commit."""
-    migrator.execute("CREATE TABLE sales (id int PRIMARY KEY, quantity int)")
-    comment = os.urandom(100_000).hex()
-    migrator.execute(
-        f"BEGIN; ALTER TABLE sales ALTER quantity SET NOT NULL; COMMENT ON TABLE sales IS '{comment}'"
-    )
+def start_unsent_commit(cluster, migrator, pool, statements):
+    """Only small packets leave n0, so it passes all checks of `statements`, but no node receives their commit."""
+    for statement in statements:
+        migrator.execute(statement)
+    migrator.execute(f"COMMENT ON TABLE sales IS '{os.urandom(100_000).hex()}'")
     condition = f"ip saddr {cluster.nodes[0]['address']} tcp sport != 5433 ip length > 8000"
     with drop_packets(condition):
         commit = pool.submit(capture_error, migrator, "COMMIT")
@@ -75,7 +77,7 @@ def start_unsent_copy(cluster, migrator, pool):
 
 def test_copy_that_has_not_left_its_crashed_node_never_applies(start_cluster):
     cluster, migrator, writer, _ = start_clients(start_cluster)
-    with ThreadPoolExecutor() as pool, start_unsent_copy(cluster, migrator, pool) as commit:
+    with ThreadPoolExecutor() as pool, start_unsent_commit(cluster, migrator, pool, COPY) as commit:
         cluster.kill_nodes(0)
         assert commit.result()
     writer.execute("INSERT INTO sales VALUES (1, 1)")
@@ -118,18 +120,54 @@ def test_insert_just_after_the_crash_of_a_copying_node_stays(start_cluster, is_r
         delay_seconds *= 2 if fetch_alteration_state(observer) == state else 0.7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause is like a network partition")
-def test_insert_during_the_pause_of_a_node_with_an_unsent_copy_stays(start_cluster):
-    cluster, migrator, writer, _ = start_clients(start_cluster)
+@contextmanager
+def pause_first_node(cluster):
     process_id = cluster.get_process_ids()[0]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+@contextmanager
+def cut_off_first_node(cluster):
+    cluster.partition_nodes(0)
+    try:
+        yield
+    finally:
+        cluster.heal_partition()
+
+
+@pytest.mark.parametrize("inject_fault", [pause_first_node, cut_off_first_node])
+def test_insert_during_the_outage_of_a_node_with_an_unsent_copy_stays(start_cluster, inject_fault):
+    cluster, migrator, writer, _ = start_clients(start_cluster)
     with ThreadPoolExecutor() as pool:
-        with start_unsent_copy(cluster, migrator, pool) as commit:
-            os.kill(process_id, signal.SIGSTOP)
-            try:
-                writer.execute("INSERT INTO sales VALUES (1, 1)")
-            finally:
-                os.kill(process_id, signal.SIGCONT)
-        commit.result()
-    wait_for_down_nodes(writer, 0)
+        with start_unsent_commit(cluster, migrator, pool, COPY) as commit, inject_fault(cluster):
+            writer.execute("INSERT INTO sales VALUES (1, 1)")
+        assert commit.result().sqlstate in {"40003", "58R01", "55006"}
+    migrator.execute("INSERT INTO sales VALUES (2, 1)")
+    for connection in (migrator, writer):
+        wait_for_down_nodes(connection, 0)
     publish_writes(migrator, writer)
-    assert fetch_value(writer, "SELECT count(*) FROM sales") == 1
+    for connection in (migrator, writer):
+        assert fetch_value(connection, "SELECT count(*) FROM sales") == 2
+        assert fetch_alteration_state(connection)[0] == "YES"
+    assert fetch_value(writer, "SELECT count(*) FROM system.conflicts") == 0
+    # A copy waits until each commit that any node reports is stable.
+    wait_until(lambda: not capture_error(migrator, "VACUUM FULL sales"))
+
+
+def test_equal_table_during_the_pause_of_an_unsent_first_load_keeps_its_rows(start_cluster):
+    cluster, loader, writer, _ = start_clients(start_cluster)
+    creation = "CREATE TABLE sales (id int PRIMARY KEY, note text)"
+    rows = f"SELECT id, repeat('x', 1024) FROM generate_series(1, {LARGE_ROW_COUNT}) id"
+    load = [f"BEGIN; {creation}; INSERT INTO sales {rows}"]
+    with ThreadPoolExecutor() as pool:
+        with start_unsent_commit(cluster, loader, pool, load) as commit, pause_first_node(cluster):
+            writer.execute(f"{creation}; INSERT INTO sales VALUES (-1)")
+        error = commit.result()
+    wait_for_down_nodes(writer, 0)
+    publish_writes(loader, writer)
+    assert fetch_rows(writer, "SELECT id FROM sales LIMIT 2") == [(-1,)]
+    assert error.sqlstate in {"40003", "40001"}

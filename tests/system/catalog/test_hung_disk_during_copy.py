@@ -16,9 +16,6 @@ ROUND_TRIP_SECONDS = 0.2
 
 
 @needs_loop_devices
-@pytest.mark.xfail_cases(
-    "hung_disk", strict=False, raises=AssertionError, reason="the copy applies after the fence ends"
-)
 @pytest.mark.parametrize("is_disk_hung", [True, False], ids=["hung_disk", "control"])
 def test_insert_beside_a_copying_node_with_a_hung_disk_stays(
     start_cluster, mount_disk, is_disk_hung

@@ -1,8 +1,9 @@
 //! Ends a fence whose holder has not reported the outcome of its copy.
 //!
-//! The commit of a copy reaches a mirror before its own node's log. So after a crash of the holder, the copy
-//! applies only if another node has it. A node therefore keeps the fence until it can read all commits of
-//! the holder that the others report. It also keeps a renewed fence across its own restart.
+//! The commit of a copy reaches a mirror before its own node's log. A node first revokes the fence at all
+//! nodes, so that none mirrors the commit from then on. Whether the holder has crashed, is paused or has a hung
+//! disk, the copy then applies only if another node has it. The node therefore keeps the fence until it can read
+//! all commits of the holder that the others report. It also keeps a renewed fence across its own restart.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -12,25 +13,24 @@ use rumordb_replication::{NodeState, Replication};
 use rumordb_types::{NodeId, SqlResult, VersionVector};
 use tokio::time::{sleep, timeout};
 
-use super::{FenceScope, LocalFence};
+use super::{FenceScope, LocalFence, Request, SERVICE};
 use crate::Maintenance;
 use crate::remote::{fetch_acknowledged_commits, fetch_catalog_entries};
 
 const FILE_NAME: &str = "fences";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The time in which the last batch of a holder reaches the log of its mirror.
-pub(super) const MIRROR_DELAY: Duration = Duration::from_secs(2);
+/// The time in which a batch that a mirror has admitted reaches its log.
+const MIRROR_DELAY: Duration = Duration::from_secs(2);
 /// How long a node waits until it can read the commits that the others have reported.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Maintenance {
-    /// Adds the fences that the previous process has stored, with expired leases.
+    /// Adds the fences that the previous process has stored, as revoked ones.
     pub(crate) fn restore_fences(self: &Arc<Self>) {
         let scopes = self.replication.read_state_file::<Vec<FenceScope>>(FILE_NAME);
         let scopes = scopes.inspect_err(|error| tracing::warn!(%error, "cannot read the fences"));
         for scope in scopes.ok().flatten().unwrap_or_default() {
-            let fence =
-                LocalFence { scope: scope.clone(), lease_end: Instant::now(), is_renewed: true };
+            let fence = LocalFence { scope: scope.clone(), lease_end: None, is_renewed: true };
             self.fences.state.lock().fences.push(fence);
             tokio::spawn(watch_fence(Arc::downgrade(self), scope));
         }
@@ -50,15 +50,14 @@ impl Maintenance {
         write.await.map_err(convert_join_error)?
     }
 
-    /// Returns the end of the lease of the fence `scope`, and whether no holder will report its outcome.
-    /// Returns `None` if the fence has ended.
-    fn check_lease(&self, scope: &FenceScope) -> Option<(Instant, bool)> {
+    /// Returns whether no holder will report the outcome of the fence `scope`, or `None` if it has ended.
+    fn check_lease(&self, scope: &FenceScope) -> Option<bool> {
         let mut state = self.lock_fences();
         let lease_end = state.find_fence(scope.guard_id)?.lease_end;
         let is_orphaned = !state.guarded_ids.contains_key(&scope.guard_id)
-            && (lease_end <= Instant::now()
+            && (lease_end.is_none_or(|time| time <= Instant::now())
                 || self.replication.get_view().get_node_state(scope.node) == NodeState::Down);
-        Some((lease_end, is_orphaned))
+        Some(is_orphaned)
     }
 }
 
@@ -67,23 +66,24 @@ pub(super) async fn watch_fence(maintenance: Weak<Maintenance>, scope: FenceScop
     while let Some(maintenance) = maintenance.upgrade() {
         match maintenance.check_lease(&scope) {
             None => {
+                maintenance.revoke_fence(scope.guard_id);
                 if let Err(error) = maintenance.save_fences().await {
                     tracing::warn!(%error, "cannot remove a fence from its file");
                 }
                 return;
             }
-            Some((lease_end, true)) => {
+            Some(true) => {
+                maintenance.revoke_fence(scope.guard_id);
+                let request = Request::Revoke(scope.guard_id);
+                SERVICE.call_all_nodes::<()>(&maintenance.replication, request).await;
                 sleep(MIRROR_DELAY).await;
                 let commits = wait_for_commits(&maintenance.replication, scope.node);
                 if timeout(OUTCOME_TIMEOUT, commits).await != Ok(true) {
                     tracing::warn!("ending the fence of a table copy whose outcome is unknown");
                 }
-                // A renewal in the meantime shows that the holder is running.
-                maintenance.fences.state.lock().fences.retain(|fence| {
-                    fence.scope.guard_id != scope.guard_id || fence.lease_end > lease_end
-                });
+                maintenance.remove_fence(scope.guard_id);
             }
-            Some((_, false)) => sleep(POLL_INTERVAL).await,
+            Some(false) => sleep(POLL_INTERVAL).await,
         }
     }
 }
@@ -97,7 +97,7 @@ async fn wait_for_commits(replication: &Replication, holder: NodeId) -> bool {
     };
     let reports = fetch_acknowledged_commits(replication).await;
     let commits: VersionVector =
-        reports.commits.iter().filter(|(origin, _)| origin.get_node() == holder).collect();
+        reports.logged_commits.iter().filter(|(origin, _)| origin.get_node() == holder).collect();
     loop {
         let view = replication.get_view();
         let commits = view.get_seals().select_valid_commits(&commits);

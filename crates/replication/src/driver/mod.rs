@@ -30,7 +30,7 @@ use crate::batch::{PreparedCommit, check_commit_size};
 use crate::disk_reserve::{DiskAdmission, DiskReservation};
 use crate::layout_state::build_refusal;
 use crate::protocol::{
-    Access, ClientTable, CompactCut, Lane, Protocol, RecoveredState, RemoteWriters, Request,
+    Access, ClientTable, CompactCut, Event, Lane, Protocol, RecoveredState, RemoteWriters, Request,
     Response, Time, Topology, View, WriterLease,
 };
 use crate::worker::Workers;
@@ -207,6 +207,12 @@ impl Replication {
             tokio::spawn(hold_until_applied(reservation, self.storage.clone(), receipt.id));
         }
         Ok(receipt)
+    }
+
+    /// Sets whether this node mirrors the commit with the [`crate::CommitFence`] of `fence_id`. That applies to
+    /// all messages that arrive after the call. A restart admits none.
+    pub fn set_fence_admission(&self, fence_id: u64, is_admitted: bool) {
+        _ = self.inputs.send(Input::Event(Event::FenceAdmissionChanged(fence_id, is_admitted)));
     }
 
     /// Starts the waits for other nodes that a commit of `client` would begin with. If this node has

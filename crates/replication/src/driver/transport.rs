@@ -175,7 +175,9 @@ impl Transport {
             Message::PullReply { .. } => None,
             // The receiver cannot fetch from a removed node, which has one of these in flight.
             Message::OfferedBatches(_) => None,
-            Message::Mirror { .. } | Message::RemoteMirror { .. } => Some(Stage::Mirror),
+            Message::Mirror { .. }
+            | Message::FencedMirror { .. }
+            | Message::RemoteMirror { .. } => Some(Stage::Mirror),
             Message::Pushes(_) => Some(Stage::Push),
             _ => Some(Stage::Apply),
         };

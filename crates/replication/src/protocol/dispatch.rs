@@ -41,6 +41,8 @@ impl Protocol {
                 pushers.for_each(|pusher| pusher.extend_push(&self.context, id));
             }
             Event::ReadFailed => self.scrubber.record_read_failure(),
+            Event::FenceAdmissionChanged(id, true) => _ = self.admitted_fences.insert(id),
+            Event::FenceAdmissionChanged(id, false) => _ = self.admitted_fences.remove(&id),
         }
     }
 
@@ -225,7 +227,9 @@ impl Protocol {
     fn check_for_lost_log(&mut self, commit: CommitId) {
         let origin = commit.origin;
         let owner = self.context.topology.find_origin_owner(origin);
-        if owner != self.context.node || self.context.is_open_origin(origin) {
+        let is_abandoned =
+            self.writers[Lane::of_origin(origin) as usize].has_abandoned_commit(commit);
+        if owner != self.context.node || (self.context.is_open_origin(origin) && !is_abandoned) {
             return;
         }
         let replicated = self.checkpointer.release.get_releasable_sequence(origin);
@@ -241,6 +245,7 @@ impl Protocol {
         if matches!(
             message,
             Message::Mirror { .. }
+                | Message::FencedMirror { .. }
                 | Message::RemoteMirror { .. }
                 | Message::BatchReply(_)
                 | Message::Probe
@@ -252,6 +257,17 @@ impl Protocol {
         match message {
             Message::Mirror { batch, confirmed_sequence } => {
                 self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near)
+            }
+            Message::FencedMirror { batch, confirmed_sequence, fence_id } => {
+                if self.admitted_fences.contains(&fence_id) {
+                    self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near)
+                } else {
+                    let end = CommitId { origin: batch.origin, sequence: batch.get_end() };
+                    context.send_control_message(sender, Message::MirrorRefusal(end));
+                }
+            }
+            Message::MirrorRefusal(end) => {
+                self.writers[Lane::of_origin(end.origin) as usize].abandon_commit(context, end);
             }
             Message::RemoteMirror { batch, confirmed_sequence } => {
                 self.store_copy(batch, confirmed_sequence, MirrorPlacement::Remote)
@@ -315,7 +331,9 @@ impl Protocol {
         let end = holder.map_or(from, |holder| holder.held.find_contiguous_end(from));
         let is_pushing = origin.get_node() == self.context.node
             && (end >= to || self.context.is_open_origin(origin))
-            && holder.is_none_or(|holder| holder.unreadable_sequence <= from);
+            && holder.is_none_or(|holder| holder.unreadable_sequence <= from)
+            && !self.writers[Lane::of_origin(origin) as usize]
+                .needs_takeover(LogRange { origin, from, to }, self.checkpointer.is_disk_hung);
         if !is_pushing {
             self.takeovers.add_mirror((origin, mirror), from..to, released);
         }

@@ -55,6 +55,8 @@ pub enum Event {
     PushProgress(u64),
     /// A read of a stored page has failed.
     ReadFailed,
+    /// Whether this node now mirrors the commit with the [`crate::CommitFence`] of this id.
+    FenceAdmissionChanged(u64, bool),
 }
 
 /// An output of the state machine.
@@ -73,6 +75,7 @@ pub enum Action {
 /// The requests behind the methods of [`crate::Replication`] with the same names.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "those methods describe the variants and their fields")]
+#[expect(clippy::large_enum_variant, reason = "the largest variant is also the most frequent")]
 pub enum Request {
     ListLogRanges,
     ListDeferredCommits,

@@ -211,6 +211,11 @@ pub enum Message {
 
     /// Messages about clients without a token, on their way to or from a router.
     RoutedClientMessages(Vec<RoutedMessage>),
+
+    /// A [`Self::Mirror`] that the receiver stores only while it admits `fence_id`.
+    FencedMirror { batch: Arc<Batch>, confirmed_sequence: u64, fence_id: u64 },
+    /// The sender does not admit the fence of this commit.
+    MirrorRefusal(CommitId),
 }
 
 impl Message {

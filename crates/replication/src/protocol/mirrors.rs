@@ -27,6 +27,7 @@ use rumordb_types::{CommitId, NodeId};
 
 use super::context::Context;
 use super::{Lane, Message};
+use crate::CommitFence;
 use crate::batch::Batch;
 
 /// The delay of a hedge doubles whenever the first mirror still replies first, and else halves. If all
@@ -80,6 +81,10 @@ struct UnconfirmedBatch {
     /// The nodes to which it is on its way.
     receivers: Vec<NodeId>,
     is_acknowledged: bool,
+    /// That of its only commit, until the wait for a mirror has ended.
+    fence: Option<CommitFence>,
+    /// Whether one wait has ended without a mirror, if it has a fence.
+    has_waited: bool,
 }
 
 struct Wait {
@@ -123,7 +128,12 @@ impl Mirrors {
         !context.peers.is_alone() && std::mem::take(&mut self.is_abandoned)
     }
 
-    pub fn send_batch(&mut self, context: &mut Context, batch: Arc<Batch>) {
+    pub fn send_batch(
+        &mut self,
+        context: &mut Context,
+        batch: Arc<Batch>,
+        fence: Option<CommitFence>,
+    ) {
         if self.is_abandoned {
             return;
         }
@@ -138,6 +148,8 @@ impl Mirrors {
             send_time: now,
             receivers,
             is_acknowledged: false,
+            fence,
+            has_waited: false,
         });
         let mut mirrors = self.choose_mirrors(context);
         if now >= self.hedge_end {
@@ -188,7 +200,23 @@ impl Mirrors {
         let oldest = self.batches.iter().find(|other| other.batch.origin == batch.origin);
         let confirmed_sequence = oldest.map_or(batch.from, |oldest| oldest.batch.from);
         let class = self.lane.select_class(TrafficClass::Commit);
-        context.send_message(node, class, Message::Mirror { batch, confirmed_sequence });
+        let message = match self.batches[index].fence {
+            Some(fence) => Message::FencedMirror { batch, confirmed_sequence, fence_id: fence.id },
+            None => Message::Mirror { batch, confirmed_sequence },
+        };
+        context.send_message(node, class, message);
+    }
+
+    /// Returns whether a mirror has stored `batch`, for which [`Self::complete_batch`] has just returned true.
+    pub fn is_confirmed(&self, batch: &Arc<Batch>) -> bool {
+        !self.is_abandoned && !self.batches.iter().any(|other| Arc::ptr_eq(&other.batch, batch))
+    }
+
+    /// Stops sending `batch`, the only unacknowledged one.
+    pub fn remove_batch(&mut self, batch: &Arc<Batch>) {
+        self.batches.retain(|other| !Arc::ptr_eq(&other.batch, batch));
+        self.reply_deadlines.clear();
+        (self.wait, self.isolation_deadline) = (None, None);
     }
 
     /// Confirms the batches up to `end`, and sends `node` the predecessors of its other ones.
@@ -252,9 +280,15 @@ impl Mirrors {
     pub fn complete_batch(&mut self, context: &mut Context, batch: &Arc<Batch>) -> bool {
         if let Some(index) = self.batches.iter().rposition(|other| Arc::ptr_eq(&other.batch, batch))
         {
-            if !(context.peers.is_alone() || self.advance_wait(context, index)) {
+            // An isolation may be outdated, or the result of a pause. So a fenced batch waits twice in any case.
+            let is_fenced = self.batches[index].fence.is_some();
+            if !((context.peers.is_alone() && !is_fenced) || self.advance_wait(context, index)) {
                 return false;
+            } else if is_fenced && !std::mem::replace(&mut self.batches[index].has_waited, true) {
+                (self.wait, self.isolation_deadline) = (None, None);
+                return self.complete_batch(context, batch);
             }
+            self.batches[index].fence = None;
             self.batches[index].is_acknowledged = true;
             self.batches[index].receivers.clear();
             if index >= MAX_BACKLOG_BATCH_COUNT

@@ -88,7 +88,7 @@ mod view;
 mod visibility;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -156,6 +156,8 @@ pub struct Protocol {
     /// When the next regular round of pushes of each lane starts.
     push_round_times: [Duration; 2],
     takeovers: Takeovers,
+    /// The ids of the fences whose commits this node mirrors.
+    admitted_fences: BTreeSet<u64>,
     chains: Chains,
     deferrals: Deferrals,
     router: Router,
@@ -240,6 +242,7 @@ impl Protocol {
             holders: recovered.origins.into_iter().map(build_holder).collect(),
             push_round_times: Default::default(),
             takeovers: Takeovers::default(),
+            admitted_fences: BTreeSet::new(),
             chains: Chains::default(),
             deferrals: Deferrals::default(),
             router: Router::default(),

@@ -4,8 +4,10 @@
 //! log and to the mirrors at once. Batches are acknowledged in order, each when it is durable here,
 //! at one mirror and in another region (`remote_mirror`). New batches wait while reachable replicas are a whole window behind.
 //!
-//! A commit with `is_mirrored_first` starts once all earlier ones are mirrored, and its batch goes to the local
-//! log only after the wait for the mirror. So a restart cannot publish it if the other nodes know nothing of it.
+//! A commit with a [`CommitFence`] starts once all earlier ones are mirrored, in a batch of its own. That goes to
+//! the local log and to another region only after the wait for the mirror. So a restart cannot publish it if the
+//! other nodes know nothing of it. If the mirror refuses it, the commit is *abandoned* as in a crash: it never enters
+//! the local log, its origin gets no further commit, and it applies only if another mirror has it.
 //!
 //! A failed write fails all waiting commits and refuses new ones. The batch is written again until
 //! that succeeds, because mirrors may hold it and an origin has no gaps.
@@ -18,7 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rumordb_types::{
-    CommitId, ConflictRule, HybridTimestamp, OriginId, RuleContext, SqlError, SqlResult,
+    CommitId, ConflictRule, HybridTimestamp, OriginId, RuleContext, SqlError, SqlResult, SqlState,
+    VersionVector,
 };
 
 use super::context::Context;
@@ -26,17 +29,18 @@ use super::mirrors::Mirrors;
 use super::origins::{OriginPool, Requester};
 use super::release::Release;
 use super::remote_mirror::RemoteMirror;
-use super::{Lane, LogTicket, RequestId, Response, View};
-use crate::CommitReceipt;
+use super::{Lane, LogRange, LogTicket, RequestId, Response, View};
 use crate::batch::{Batch, PreparedCommit};
 use crate::log::LogEntry;
 use crate::worker::Job;
+use crate::{CommitFence, CommitReceipt};
 
 /// It covers a round trip between regions, during which a fast disk writes a batch each millisecond.
 const MAX_UNACKNOWLEDGED_BATCH_COUNT: usize = 64;
 /// The conflict rule allows for a wait of this length in the queue.
 const MAX_QUEUE_MICROSECONDS: u64 = 1_000_000;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const AMBIGUOUS_COMMIT_HINT: &str = "The transaction may still take effect, as a whole.";
 
 pub(super) struct Writer {
     lane: Lane,
@@ -47,8 +51,11 @@ pub(super) struct Writer {
     queue: VecDeque<(RequestId, PreparedCommit, u64)>,
     /// The number of commits that have entered `queue`.
     pub accepted_count: u64,
-    /// The number of commits in `queue` with `is_mirrored_first`.
-    mirrored_first_count: usize,
+    /// The number of commits in `queue` with a fence.
+    fenced_count: usize,
+    /// The last commit with a fence of each origin, and those of them that are abandoned.
+    fenced_commits: VersionVector,
+    abandoned_commits: VersionVector,
     pending: VecDeque<PendingBatch>,
     /// The error of the last write, while a batch waits to be written again.
     failure: Option<SqlError>,
@@ -68,7 +75,7 @@ struct PendingBatch {
 
 #[derive(PartialEq)]
 enum WriteState {
-    AwaitingMirror,
+    AwaitingMirror { needs_mirror: bool },
     Writing,
     Failed { retry_time: Duration },
     Durable,
@@ -83,7 +90,9 @@ impl Writer {
             remote_mirror: RemoteMirror::new(lane),
             queue: VecDeque::new(),
             accepted_count: 0,
-            mirrored_first_count: 0,
+            fenced_count: 0,
+            fenced_commits: VersionVector::default(),
+            abandoned_commits: VersionVector::default(),
             pending: VecDeque::new(),
             failure: None,
             has_unavailable_commits: false,
@@ -128,13 +137,57 @@ impl Writer {
             || self.pending.iter().any(|pending| pending.batch.origin == origin)
     }
 
-    pub fn queue_commit(&mut self, context: &mut Context, id: RequestId, commit: PreparedCommit) {
+    /// Returns whether `end` is or follows an abandoned commit, and all earlier batches of its origin are complete.
+    pub fn has_abandoned_commit(&self, end: CommitId) -> bool {
+        (1..=end.sequence).contains(&self.abandoned_commits.get_sequence(end.origin))
+            && !self.is_writing_origin(end.origin)
+    }
+
+    /// Returns whether a mirror must push `range`, because this node cannot push a fenced commit of its origin.
+    /// The writes behind that fence wait for its publication.
+    pub fn needs_takeover(&self, range: LogRange, is_disk_hung: bool) -> bool {
+        let LogRange { origin, from, to } = range;
+        self.has_abandoned_commit(CommitId { origin, sequence: to })
+            || ((is_disk_hung || self.failure.is_some())
+                && from < self.fenced_commits.get_sequence(origin))
+    }
+
+    /// Abandons the fenced `commit`, unless the wait for its mirror has ended.
+    pub fn abandon_commit(&mut self, context: &mut Context, commit: CommitId) {
+        let is_awaiting_mirror = |pending: &mut PendingBatch| {
+            matches!(pending.state, WriteState::AwaitingMirror { .. })
+                && (pending.batch.origin, pending.batch.get_end())
+                    == (commit.origin, commit.sequence)
+        };
+        let Some(pending) = self.pending.pop_back_if(is_awaiting_mirror) else { return };
+        tracing::warn!(%commit, "abandoning a fenced commit that no mirror has confirmed");
+        self.abandoned_commits.advance_origin(commit.origin, commit.sequence);
+        self.mirrors.remove_batch(&pending.batch);
+        context.remove_mirrored_commit(commit);
+        if self.origins.contains_origin(commit.origin) {
+            self.origins.replace_origins(context);
+        }
+        let message = "the commit was not confirmed by another node before its fence ended";
+        let error = SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+            .with_hint(AMBIGUOUS_COMMIT_HINT);
+        for Requester { id, .. } in pending.requests {
+            context.send_response(id, Err(error.clone()));
+        }
+    }
+
+    pub fn queue_commit(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        mut commit: PreparedCommit,
+    ) {
+        commit.fence.take_if(|_| context.peers.neighbors.is_empty());
         self.accepted_count += u64::from(self.failure.is_none());
         match &self.failure {
             Some(error) => context.send_response(id, Err(error.clone())),
             None => {
                 context.record_timestamp(commit.token.timestamp);
-                self.mirrored_first_count += usize::from(commit.is_mirrored_first);
+                self.fenced_count += usize::from(commit.fence.is_some());
                 let window = ConflictRule::VISIBILITY_DELAY_MICROSECONDS;
                 self.queue.push_back((id, commit, context.clocks.find_lowest_time(window)))
             }
@@ -170,7 +223,7 @@ impl Writer {
             && weight < self.lane.get_window_size()
             && self.pending.iter().all(|pending| {
                 pending.state == WriteState::Durable
-                    && (pending.is_mirrored || self.mirrored_first_count == 0)
+                    && (pending.is_mirrored || self.fenced_count == 0)
             })
     }
 
@@ -187,13 +240,14 @@ impl Writer {
         *last_timestamp = view.get_readable_cut().timestamp.max(*last_timestamp);
         context.record_timestamp(*last_timestamp);
         let time = context.get_cluster_time();
-        let (mut weight, mut is_mirrored_first) = (0, false);
+        let (mut weight, mut is_first, mut fence) = (0, true, None);
         while weight < self.lane.get_transfer_size(context.buffer_size)
-            && let Some((id, mut commit, arrival_time)) = self.queue.pop_front()
+            && fence.is_none()
+            && let Some((id, mut commit, arrival_time)) =
+                self.queue.pop_front_if(|(_, commit, _)| is_first || commit.fence.is_none())
         {
-            weight += commit.weight;
-            is_mirrored_first |= commit.is_mirrored_first;
-            self.mirrored_first_count -= usize::from(commit.is_mirrored_first);
+            (weight, is_first, fence) = (weight + commit.weight, false, commit.fence);
+            self.fenced_count -= usize::from(fence.is_some());
             commit.rule = adapt_rule(context, &rule, arrival_time);
             if let Some(commits) = &mut commit.readable_commits {
                 *commits = view.list_readable_commits(&rule);
@@ -205,16 +259,17 @@ impl Writer {
             self.origins.add_commit(context, Requester { id, void_commits }, timestamp, commit);
         }
         for (batch, requests) in self.origins.take_batches() {
-            let state = if is_mirrored_first {
-                // No local write completes to start the wait, and a node without peers gets no reply.
+            let state = if let Some(CommitFence { needs_mirror, .. }) = fence {
+                // No local write completes to start the wait, and an isolated node gets no reply.
                 context.start_timer(Duration::from_micros(1));
-                WriteState::AwaitingMirror
+                self.fenced_commits.advance_origin(batch.origin, batch.get_end());
+                WriteState::AwaitingMirror { needs_mirror }
             } else {
                 write_batch(context, self.lane, &batch);
+                self.remote_mirror.send_batch(context, &batch);
                 WriteState::Writing
             };
-            self.remote_mirror.send_batch(context, &batch);
-            self.mirrors.send_batch(context, batch.clone());
+            self.mirrors.send_batch(context, batch.clone(), fence);
             self.pending.push_back(PendingBatch {
                 batch,
                 requests,
@@ -252,8 +307,7 @@ impl Writer {
 
     fn fail_requests(&mut self, context: &mut Context, cause: &SqlError) {
         let error = SqlError::new(cause.state, format!("could not write the commit log: {cause}"));
-        let ambiguous_error =
-            error.clone().with_hint("The transaction may still take effect, as a whole.");
+        let ambiguous_error = error.clone().with_hint(AMBIGUOUS_COMMIT_HINT);
         for Requester { id, .. } in
             self.pending.iter_mut().flat_map(|pending| pending.requests.drain(..))
         {
@@ -262,7 +316,7 @@ impl Writer {
         for (id, ..) in self.queue.drain(..) {
             context.send_response(id, Err(error.clone()));
         }
-        (self.failure, self.mirrored_first_count) = (Some(error), 0);
+        (self.failure, self.fenced_count) = (Some(error), 0);
     }
 
     /// Retries failed writes, and returns the oldest batch with its requests if it is complete.
@@ -279,11 +333,17 @@ impl Writer {
             }
         }
         for pending in self.pending.iter_mut().filter(|pending| !pending.is_mirrored) {
-            if pending.state == WriteState::AwaitingMirror
+            if let WriteState::AwaitingMirror { needs_mirror } = pending.state
                 && self.mirrors.complete_batch(context, &pending.batch)
             {
+                if needs_mirror && !self.mirrors.is_confirmed(&pending.batch) {
+                    let (origin, sequence) = (pending.batch.origin, pending.batch.get_end());
+                    self.abandon_commit(context, CommitId { origin, sequence });
+                    break;
+                }
                 (pending.state, pending.start_time) = (WriteState::Writing, context.now);
                 write_batch(context, self.lane, &pending.batch);
+                self.remote_mirror.send_batch(context, &pending.batch);
             }
             pending.is_mirrored = pending.state == WriteState::Durable
                 && self.mirrors.complete_batch(context, &pending.batch);

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rumordb_catalog::{Catalog, CatalogTable, ChangedIds, list_adopted_generations};
-use rumordb_maintenance::{Fence, WriteGuard, wait_for_acknowledged_commits};
-use rumordb_replication::{CommitRequest, NodeState, ReadCut};
+use rumordb_maintenance::{Fence, Renewal, WriteGuard, wait_for_acknowledged_commits};
+use rumordb_replication::{CommitReceipt, CommitRequest, NodeState, ReadCut};
 use rumordb_storage::is_internal_table;
 use rumordb_transaction::build_replacement_error;
-use rumordb_types::{CommitId, Mutation, SqlResult, TableId};
+use rumordb_types::{CommitId, Mutation, SqlError, SqlResult, SqlState, TableId};
 
 use super::Session;
 use super::rewrite::{CopyStep, RewrittenTable, build_outage_error, build_use_error};
@@ -43,23 +43,32 @@ impl CopyScope {
     }
 }
 
-/// The last step before the `request` that commits `copies`. Fails if a node has ended their `fence`.
-pub(super) async fn confirm_fence(
-    copies: &CopyScope,
-    fence: Option<&mut Fence>,
-    request: &mut CommitRequest,
-) -> SqlResult<()> {
-    let Some(fence) = fence else { return Ok(()) };
-    if let Some(first) = copies.rewritten_tables.first()
-        && !fence.renew_lease().await
-    {
-        return Err(build_outage_error(first.command));
-    }
-    fence.announce_commit(request);
-    Ok(())
-}
-
 impl Session {
+    /// Commits `request`, which has `copies` or a staged first load, unless a node has ended their `fence`.
+    pub(super) async fn commit_behind_fence(
+        &mut self,
+        copies: &CopyScope,
+        fence: &mut Fence,
+        mut request: CommitRequest,
+    ) -> SqlResult<CommitReceipt> {
+        let (copy, mut renewal) = (copies.rewritten_tables.first(), fence.renew_lease().await);
+        // A first load is committed during an outage, which a pause of this node must not feign.
+        if copy.is_none() && renewal == Renewal::Incomplete {
+            renewal = fence.renew_lease().await;
+        }
+        match (copy, renewal) {
+            (_, Renewal::Complete) | (None, Renewal::Incomplete) => {}
+            (Some(copy), _) => return Err(build_outage_error(copy.command)),
+            (None, Renewal::Refused) => {
+                let message =
+                    "a new table may have been written while its first load was committed";
+                return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
+        fence.announce_commit(&mut request, copy.is_some());
+        fence.keep_lease(self.commit_after_client_writes(request)).await
+    }
+
     /// Returns whether every member has fences, and understands the annotation of a copy.
     pub(super) fn are_fences_supported(&self) -> bool {
         self.node.replication.get_network().is_version_common(9)
@@ -154,7 +163,11 @@ impl Session {
         }
         self.check_rewritten_tables(rewritten).await?;
         if checks_loads {
-            wait_for_acknowledged_commits(&self.node.replication, &self.token.vector).await;
+            let wait = wait_for_acknowledged_commits(&self.node.replication, &self.token.vector);
+            match &mut fence {
+                Some(fence) => fence.keep_lease(wait).await,
+                None => wait.await,
+            };
         }
         let catalog = self.node.replication.get_storage().get_catalog();
         match staged.iter().find(|table| catalog.has_creation(table)) {

@@ -16,7 +16,7 @@ use rumordb_types::{
     VersionVector,
 };
 
-use super::copy_races::{CopyScope, confirm_fence};
+use super::copy_races::CopyScope;
 use super::read_tracking::ReplicaReader;
 use super::staging::StagedGeneration;
 use super::stores::StoreScope;
@@ -360,9 +360,9 @@ impl Session {
             if let Some(read_cut) = &mut request.read_cut {
                 self.exclude_staged_rows(read_cut, &request.mutations);
             }
-            let receipt = match confirm_fence(&copies, fence.as_mut(), &mut request).await {
-                Ok(()) => self.commit_after_client_writes(request).await,
-                Err(error) => Err(error),
+            let receipt = match &mut fence {
+                Some(fence) => Box::pin(self.commit_behind_fence(&copies, fence, request)).await,
+                None => self.commit_after_client_writes(request).await,
             };
             receipt.iter().for_each(|receipt| self.known_writes.add_own_commit(receipt.id));
             commit.record_result(&mut self.read_set, receipt.as_ref().ok());

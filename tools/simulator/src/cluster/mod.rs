@@ -213,6 +213,14 @@ impl Cluster {
         id
     }
 
+    /// Lets all nodes, which must be running, mirror the commit with the fence `fence_id`.
+    pub fn admit_fence(&mut self, fence_id: u64) {
+        for node in self.list_nodes() {
+            let step = LocalStep::Handle(vec![Event::FenceAdmissionChanged(fence_id, true)]);
+            self.schedule_local_step(Duration::ZERO, node, step);
+        }
+    }
+
     /// Runs until `node` has answered `request`.
     pub fn execute_request(&mut self, node: NodeId, request: Request) -> SqlResult<Response> {
         let id = self.send_request(node, request);

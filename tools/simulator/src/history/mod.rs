@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rumordb_replication::protocol::{Request, RequestId, Response};
 use rumordb_replication::testing::table::build_insertion;
-use rumordb_replication::{CommitReceipt, CommitRequest, PreparedCommit, WriteOrder};
+use rumordb_replication::{CommitFence, CommitReceipt, CommitRequest, PreparedCommit, WriteOrder};
 use rumordb_storage::CATALOG_TABLE_ID;
 use rumordb_types::{ClientId, Cut, Mutation, NodeId, SqlResult, VersionVector};
 
@@ -28,6 +28,8 @@ pub fn get_client(node: NodeId) -> ClientId {
 #[derive(Default)]
 pub struct History {
     pub writes: Vec<Write>,
+    /// The fence of the next commit.
+    pub next_fence: Option<CommitFence>,
     choose_order: Option<fn(usize) -> WriteOrder>,
     /// The index in `writes` of each unanswered commit.
     pending: BTreeMap<RequestId, usize>,
@@ -93,6 +95,7 @@ impl History {
             client: Some(get_client(node)),
             token: token.clone(),
             mutations,
+            fence: self.next_fence.take(),
             ..Default::default()
         };
         let mut commit = PreparedCommit::new(request).unwrap();

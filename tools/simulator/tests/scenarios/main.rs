@@ -5,6 +5,7 @@ mod cluster_clock;
 mod confirmed_frontiers;
 mod cut_choice;
 mod damaged_disks;
+mod fenced_commits;
 mod layout_changes;
 mod lost_logs;
 mod origins;

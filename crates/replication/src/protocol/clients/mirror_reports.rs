@@ -50,6 +50,14 @@ impl Context {
         self.send_changed_mirror_report(false);
     }
 
+    /// Reverses [`Self::add_mirror`] for `commit`, the last of its origin, which is never acknowledged.
+    pub(in crate::protocol) fn remove_mirrored_commit(&mut self, commit: CommitId) {
+        for (commits, _) in self.mirror_reporter.mirrors.values_mut() {
+            let sequence = commits.remove_origin(commit.origin);
+            commits.advance_origin(commit.origin, sequence.min(commit.sequence - 1));
+        }
+    }
+
     /// Stops reporting the mirrors that are no longer needed. `has_stable_boots` tells whether the
     /// commits of earlier boots are stable.
     pub(in crate::protocol) fn update_mirrors(&mut self, view: &View, has_stable_boots: bool) {
