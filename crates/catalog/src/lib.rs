@@ -72,7 +72,7 @@ pub use former_identity::{FormerIdentity, Listing};
 pub use generations::build_sweep;
 pub use mutations::NewRelation;
 pub use names::{PUBLIC_SCHEMA, RelationName};
-pub use recycle_bin::{Removal, RetiredGeneration, build_generation_purge};
+pub use recycle_bin::{Purge, Removal, RetiredGeneration, build_generation_purge};
 pub use renames::TableRename;
 pub use retention::{RetentionPeriod, RetentionPolicy, list_tables_with_new_policy};
 pub use role_attributes::{AttributeChange, RoleAttribute, RoleAttributes};
@@ -123,7 +123,9 @@ pub struct Catalog {
     /// The generations that have ended, each with the commits whose rows are discarded.
     ended_generations: OrdMap<TableId, VersionVector>,
     retired_generations: OrdMap<TableId, Arc<RetiredGeneration>>,
-    purged_generations: OrdSet<TableId>,
+    /// The purged generations, each with its first purge. `last_purge` shares that among those of one commit.
+    purged_generations: OrdMap<TableId, Arc<Purge>>,
+    last_purge: Option<Arc<Purge>>,
     /// The generations that a sweep has named, each with its entry of `ended_generations` without sweeps.
     swept_generations: OrdMap<TableId, VersionVector>,
     /// The `staging` generations that are not adopted, each with the commit that has declared it.

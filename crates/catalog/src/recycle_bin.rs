@@ -80,6 +80,15 @@ pub struct Removal {
     pub used_rename: Option<u64>,
 }
 
+/// A commit that purges generations.
+#[derive(Debug)]
+pub struct Purge {
+    /// `None` until it is committed.
+    pub commit: Option<CommitId>,
+    /// Its dependencies, at which the generations are still in the recycle bin.
+    pub dependencies: VersionVector,
+}
+
 impl Retirement {
     /// Returns the entry that stands for this one in a session token, which release 0.2 must be able to read.
     /// No replica discards rows for the entries of a token.
@@ -161,7 +170,12 @@ impl Catalog {
 
     /// Returns whether the generation `id` has been purged.
     pub fn is_purged(&self, id: TableId) -> bool {
-        self.purged_generations.contains(&id)
+        self.purged_generations.contains_key(&id)
+    }
+
+    /// Returns the first purge of the generation `id`.
+    pub fn find_purge(&self, id: TableId) -> Option<&Purge> {
+        self.purged_generations.get(&id).map(Arc::as_ref)
     }
 
     /// Makes the statements in `mutations` that would discard rows of permanent tables retire them.
@@ -232,8 +246,17 @@ impl Catalog {
         self.retired_generations.insert(id, Arc::new(retired));
     }
 
-    pub(super) fn purge_generation(&mut self, id: TableId) {
-        self.purged_generations.insert(id);
+    pub(super) fn purge_generation(&mut self, id: TableId, commit: &EntryCommit) {
+        self.last_purge.take_if(|purge| purge.commit != commit.id);
+        let purge = self.last_purge.get_or_insert_with(|| {
+            let mut dependencies = commit.cut.vector.clone();
+            if let Some(CommitId { origin, sequence }) = commit.id {
+                dependencies.remove_origin(origin);
+                dependencies.advance_origin(origin, sequence.saturating_sub(1));
+            }
+            Arc::new(Purge { commit: commit.id, dependencies })
+        });
+        self.purged_generations.entry(id).or_insert_with(|| purge.clone());
         if let Some(retired) = self.retired_generations.remove(&id) {
             self.end_generation(id, &retired.join_read_cuts());
         }

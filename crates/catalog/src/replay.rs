@@ -88,7 +88,7 @@ impl Catalog {
         if let Entry::RetireGeneration(retirement) = &**entry {
             self.retire_generation(retirement, commit, seen);
         } else if let Entry::PurgeGeneration { generation, .. } = **entry {
-            self.purge_generation(generation);
+            self.purge_generation(generation, commit);
         } else if let Entry::SweepGenerations { generations, frontier, .. } = &**entry {
             generations.iter().for_each(|&generation| self.sweep_generation(generation, frontier));
             commit.id.inspect(|id| self.sweep_commits.advance_origin(id.origin, id.sequence));

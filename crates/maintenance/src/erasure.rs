@@ -39,7 +39,7 @@ const REWRITE_TIMEOUT: Duration = Duration::from_secs(30);
 pub enum RemovalState {
     /// `step_count` grows while the replicas make progress.
     Rewriting { step_count: u64 },
-    /// Only the commit log may still hold values, or a replica waits for the commits of an erasure.
+    /// Only the commit log may still hold values, or a replica waits for the commits of an erasure or for copies of its conflicts.
     AwaitingLog,
     /// Deferred commits keep the files of the commit log until an outage has ended.
     AwaitingHeal,
@@ -245,6 +245,9 @@ pub async fn remove_erased_values(
     maintenance: &Maintenance,
     commits: VersionVector,
 ) -> SqlResult<RemovalState> {
+    if !maintenance.list_pending_renames().await.is_empty() {
+        return Ok(RemovalState::AwaitingLog);
+    }
     let is_stable = maintenance.replication.get_stable_cut().vector.covers(&commits);
     let has_log_files = retire_log_files(maintenance).await?;
     let (ranges, view) =

@@ -25,7 +25,7 @@ use crate::remote::{confirm_ddl, confirm_expiries};
 
 pub use self::purging::list_expiry_purges;
 
-const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+pub const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A round sends a message to each node.
 const ROUND_INTERVAL_PER_NODE: Duration = Duration::from_millis(30);
 /// The node with rank `r` takes over the work of the first after `r` times this many rounds.

@@ -5,6 +5,7 @@
 //! values (`erasure`), each at a frontier that all members have confirmed. `full_disk` fetches the DDL
 //! that can free a full disk, and `published_ddl` that in a backlog.
 //! `staging` discards the rows of aborted large writes. `remote` has the requests with which nodes coordinate all this.
+//! `missed_renames` saves the rows that a purge or an erasure would take from a rename which it has not seen.
 //! `fences` keeps writes and expiries away from the commit of a table copy.
 //!
 //! A transaction holds [`Maintenance::pin_cuts`] while it reads. `VACUUM` and `PURGE` call
@@ -15,6 +16,7 @@ mod erasure;
 mod expiry;
 mod fences;
 mod full_disk;
+mod missed_renames;
 mod published_ddl;
 mod purge;
 mod recycle_bin;
@@ -56,6 +58,7 @@ pub struct Maintenance {
     published_ddl: PublishedDdl,
     removal_times: RemovalTimes,
     fences: fences::Fences,
+    finished_renames: missed_renames::FinishedRenames,
     forced_purges: Counter,
 }
 
@@ -71,6 +74,7 @@ impl Maintenance {
             published_ddl: PublishedDdl::default(),
             removal_times: RemovalTimes::default(),
             fences: fences::Fences::default(),
+            finished_renames: missed_renames::FinishedRenames::default(),
             forced_purges: Counter::default(),
         });
         maintenance.restore_fences();
@@ -86,6 +90,7 @@ impl Maintenance {
             published_ddl::run_fetch_rounds(self.clone()).boxed(),
             expiry::run_expiry_rounds(self.clone()).boxed(),
             purge::run_purge_rounds(self.clone()).boxed(),
+            missed_renames::run_missed_rename_rounds(self.clone()).boxed(),
             staging::run_staging_rounds(self.clone()).boxed(),
         ]
     }

@@ -79,6 +79,7 @@ pub use cache_file::{CacheFile, CachedBytes};
 pub use changed_rows::{AlternativeRow, ChangedRows, CutRange, SequenceBounds};
 pub use conflicts::archive::ARCHIVE_SCHEMA;
 pub use conflicts::forced_purges::{build_conflict_copies, build_forced_purge_conflicts};
+pub use conflicts::missed_renames::MissedRename;
 pub use conflicts::search::erased_writes::ErasureReport;
 pub use conflicts::{
     Conflict, ConflictFilter, ConflictValue, build_conflict_deletion, parse_conflict_id,

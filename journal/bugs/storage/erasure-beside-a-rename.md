@@ -18,7 +18,7 @@ The preparation of an erasure must not see this conflict. It copies each `late_w
 
 ## What remains
 
-The values are lost, and only the keys say what to reload. Replay also cannot tell why a row is missing, so an erasure can add a conflict with a key in three cases:
+Without a replica on the side of the rename, the values are lost, and only the keys say what to reload. Replay also cannot tell why a row is missing, so an erasure can add a conflict with a key in three cases:
 the row had expired, a lost update had listed it under another kind, or the transaction had also deleted by key a row that did not exist.
 
 ## Why the values cannot always be kept
@@ -26,6 +26,6 @@ the row had expired, a lost update had listed it under another kind, or the tran
 The side that erases or purges gets no message from the cut-off node. So its run equals one without the rename, in which `VACUUM` and `PURGE` must remove the values while a node is down.
 After the heal all replicas must be byte-identical, and those of the erasing side can regain the values only from the cut-off node, which in general has no replica of their partitions.
 
-This holds only given the time bound of an erasure, which is a choice of the design: an erasure that waits for every member loses nothing. It also does not cover `storage/test_removals_beyond_a_partition.py`,
-whose cut-off node has every partition. That node could commit the `late_write` conflicts with their values before it erases them. Erased values would then return to the other nodes, after a `VACUUM` that has warned
-about the unreachable one. That was not built, so the test stays an expected failure.
+This holds only given the time bound of an erasure, which is a choice of the design: an erasure that waits for every member loses nothing. It also does not cover the partitions
+of which the cut-off side has a replica. Such a replica now [commits the conflicts with their values](forced-purge-beside-a-rename.md) before it erases them. Those values return to the other nodes, after a `VACUUM` that has warned
+about the unreachable one. The replicas stay equal, because the copies are commits.

@@ -1,4 +1,4 @@
-# A forced purge loses the rows that a cut-off node has published by a rename (open)
+# A forced purge loses the rows that a cut-off node has published by a rename (partly fixed)
 
 **Found by** an independent test of concurrent DDL (by a model).
 
@@ -11,12 +11,17 @@
 3. Without the rename, it must discard the rows. `PURGE` is the operator's request to do so without the silent node, and a full disk that kept them would refuse writes for as long as the network partition lasts.
 4. So it discards them with the rename too, and no copy is left.
 
-**What this does not prove.** An independent review (by a model) found two partial fixes, neither of which was tried.
+**Fix of the rest.** An independent review (by a model) noted that a cut-off node with a replica still holds the rows. Each node now looks once a second for a rename that a purge or an
+[erasure](erasure-beside-a-rename.md) has not seen, in the replicas that have not discarded the rows. It reads the cut with the rename and without the purge, and commits the `late_write` conflicts of that cut to the archive.
+These are ordinary commits with the usual ids, so no rule of the replay and no format changes. With three regions, a region that is cut off has every partition, and no row is lost.
 
-- For `PURGE`, step 3 rests on its documented meaning, not on a requirement. It could fail without an effect while a member is silent. An operator could then free that space only by removing the member.
-- A cut-off node that has a replica still holds the rows, as in the test. It could commit them as conflicts with their values before it applies the purge, so that all replicas converge. That saves only the partitions of its side.
+A replica discards rows a minute after it reads the purge, which leaves the copy time to start. A `VACUUM` ends that delay, so it first waits for the copies.
+While any disk is full nothing is copied, because the copies would take the space that the purge is freeing.
 
-Every other purge waits for all
-members, and a forced one is listed with the names of the nodes that had not confirmed it.
+**What was rejected.** The same review suggested that `PURGE` fail while a member is silent. The last release documents that it does not, and scripts that must remove values during an outage rely on that.
+It would also not help a full disk.
 
-**Test.** `test_published_row_stays_or_is_listed_with_its_values` (expected failure).
+**Cost.** Purged or erased values can return as conflicts after a heal, and the next `VACUUM` warns about them. After an outage of under a minute, each replica can commit the same copies.
+The catalog keeps one version vector for each commit of a purge.
+
+**Tests.** `storage/test_removals_beyond_a_partition.py`. Its case without a cut-off replica is an expected failure.

@@ -45,7 +45,7 @@ def export_replicas(cluster, index):
 
 @pytest.mark.parametrize("has_vacuum", [True, False], ids=["vacuum", "control"])
 def test_deletion_lists_the_rows_that_a_cut_off_node_has_published(start_cluster, has_vacuum):
-    """An erasure before the arrival of the rename leaves only the key. Later ones change nothing."""
+    """After an erasure before the arrival of the rename, n2 supplies the values. Later ones change nothing."""
     cluster, cleaner, publisher = connect_across_partition(start_cluster, SETUP)
     publisher.execute("ALTER TABLE items RENAME TO published_items")
     cleaner.execute("DELETE FROM items")
@@ -53,8 +53,8 @@ def test_deletion_lists_the_rows_that_a_cut_off_node_has_published(start_cluster
         cleaner.execute("VACUUM")
     heal_partition(cluster, cleaner, publisher)
     assert fetch_rows(cleaner, "SELECT note FROM published_items") == []
-    lost_values = {} if has_vacuum else {"id": 1, "note": "a"}
-    assert fetch_lost_values(cleaner) == [("late_write", lost_values)]
+    assert [kind for kind, _ in fetch_lost_values(cleaner)] == ["late_write"]
+    wait_until(lambda: fetch_lost_values(cleaner) == [("late_write", {"id": 1, "note": "a"})])
     query = "SELECT conflict_id, primary_key::text, lost_values::text FROM system.conflicts"
     expected_conflicts = fetch_rows(cleaner, query)
     assert json.loads(expected_conflicts[0][1]) == {"id": 1}

@@ -11,6 +11,7 @@ mod displaced_writers;
 pub(crate) mod forced_purges;
 pub(crate) mod hidden_values;
 mod late_rows;
+pub(crate) mod missed_renames;
 mod operation_id;
 pub(crate) mod search;
 mod skipped_writes;

@@ -114,6 +114,12 @@ impl Erasures {
         self.list_commits(cut).filter(|&commit| !self.finished_commits.contains_commit(commit))
     }
 
+    /// Iterates over the erasures whose operations may still be stored, each with its frontier.
+    pub fn list_unfinished_frontiers(&self) -> impl Iterator<Item = (CommitId, &VersionVector)> {
+        let frontiers = self.erasures.iter().map(|erasure| (erasure.commit, &erasure.frontier));
+        frontiers.filter(|&(commit, _)| !self.finished_commits.contains_commit(commit))
+    }
+
     /// Returns the commits whose deletions erase operations at `cut`.
     pub fn join_frontiers(&self, cut: &VersionVector) -> VersionVector {
         let mut frontier = VersionVector::default();
