@@ -149,6 +149,11 @@ fn extract_text(json: &str, column_type: ColumnType) -> SqlResult<Option<Cow<'_,
         let message = "an array or an object is not a value of type bytea";
         return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
     }
+    // The text `{}` is also an empty array in the notation of PostgreSQL.
+    if json.starts_with('{') && matches!(column_type, ColumnType::Array(_)) {
+        let message = format!("an object is not a value of type {column_type}");
+        return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+    }
     unquote_json(json)
 }
 

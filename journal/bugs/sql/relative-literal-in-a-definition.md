@@ -14,10 +14,11 @@
 
 **Follow-up.** An independent test of the fix (by a model) found two more errors. The elements of an array literal such as `'{today}'` were not compared with the recorded literals; now they are.
 A view with the label `'today'` was refused if it read an older view with the date `'today'`, because the binder records texts and not their origin. After a match, the definition is now bound again with its own
-literals in an unused letter case, and only those count. `CREATE FUNCTION` lacks that second binding, because it binds a call and not the body's syntax tree, so it still refuses such a label after `RETURN` or in a default.
+literals in an unused letter case, and only those count.
 
 **Cost.** A script that creates such a definition must use `now()` or `current_date`. Stored definitions keep their meaning, also in a restore.
 
-**Open.** An independent test of this fix (by a model) found a regression: `CREATE FUNCTION` refuses the text `'today'` if its body calls an older function with that date, because it does not check which definition a literal belongs to. No fix was tried.
+**Regression.** An independent test of this fix (by a model) found that `CREATE FUNCTION` refused the text `'today'` if its body called an older function with that date. It binds a call and not the body's
+syntax tree, so it has no second binding. The binder now records no literal of a function that another function calls, in its body or in its defaults. The arguments of that call still count.
 
-**Tests.** `sql/test_relative_time_literals.py`, and the expected failure in `sql/test_relative_words_in_function_bodies.py`.
+**Tests.** `sql/test_relative_time_literals.py` and `sql/test_relative_words_in_function_bodies.py`.

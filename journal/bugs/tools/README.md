@@ -76,3 +76,4 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [A restore mixed two backups](restore-mixes-two-backups.md)
 - [A large conflict stopped a restore, and restored conflicts outlive their rows](restored-conflicts-have-no-row.md)
 - [An undecodable Parquet page stopped a load after it had committed rows](undecodable-parquet-page.md)
+- [`rumordb load` read the JSON object `{}` as an empty array](json-object-loaded-as-an-array.md)

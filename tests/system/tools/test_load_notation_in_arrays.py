@@ -76,3 +76,17 @@ def test_nested_arrays_are_refused(start_cluster, tmp_path, extension):
         assert result.returncode != 0
         assert f'column "{next(iter(row))}"' in result.stderr
     assert fetch_rows(cluster.connect(), "TABLE samples") == []
+
+
+@pytest.mark.parametrize("column_type", ["text[]", "int[]"])
+def test_json_object_is_refused_as_an_array(start_cluster, tmp_path, column_type):
+    cluster, path = start_cluster(1, memory_mib=256), tmp_path / "samples.jsonl"
+    cluster.run_statements(f"CREATE TABLE samples (tags {column_type})")
+    write_row(path, {"tags": {}})
+    result = load_file(cluster, "samples", path)
+    assert result.returncode != 0
+    assert "an object is not a value of type" in result.stderr
+    for value in ([], "{}"):
+        write_row(path, {"tags": value})
+        assert load_file(cluster, "samples", path).returncode == 0
+    assert fetch_rows(cluster.connect(), "TABLE samples") == [([],), ([],)]

@@ -104,6 +104,8 @@ pub(crate) struct Binder<'a> {
     /// The recursive common table expressions around the current query, outermost first.
     open_definitions: RefCell<Vec<recursion::OpenDefinition>>,
     instant_literals: RefCell<HashSet<String>>,
+    /// Whether the current expression is in the body or a default of a function in the language SQL.
+    is_in_function: Cell<bool>,
     shared_tables: RefCell<Vec<common_table::SharedTable>>,
     outer_aggregates: RefCell<Vec<grouping::OuterAggregate>>,
     /// Whether the scale of an operand was unknown, so that subqueries must return theirs.
@@ -130,6 +132,7 @@ impl<'a> Binder<'a> {
             primary_keys: RefCell::default(),
             open_definitions: RefCell::default(),
             instant_literals: RefCell::default(),
+            is_in_function: Cell::default(),
             shared_tables: RefCell::default(),
             outer_aggregates: RefCell::default(),
             needs_scales: Cell::default(),

@@ -96,7 +96,7 @@ impl Binder<'_> {
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         }
         let columns = self.bind_function_arguments(function, &list.args, scope)?;
-        let mut value = self.bind_function_body(function, || {
+        let mut value = self.bind_function_part(function.has_string_body, || {
             let scope = Scope { columns: &columns, ..Scope::default() };
             self.convert_function_result(self.bind_expression(body, &scope)?, *type_oid)
         })?;
@@ -135,7 +135,7 @@ impl Binder<'_> {
             );
         }
         let scope = Scope { columns: &columns, ..Scope::default() };
-        let body = self.bind_function_body(function, || self.bind_query(query, &scope))?;
+        let body = self.bind_function_part(function.has_string_body, || self.bind_query(query, &scope))?;
         if body.columns.len() != result_columns.len() {
             let message = format!(
                 "return type mismatch: function {} declares {} columns, and its query has {}",
@@ -162,18 +162,21 @@ impl Binder<'_> {
         self.project_items(plan.build()?, items.collect::<Result<_>>()?)?.apply_alias(Some(&alias))
     }
 
-    /// Runs `bind_body`. As in PostgreSQL, each call parses the literals of a string body, so those are not recorded.
-    fn bind_function_body<T>(
+    /// Runs `bind_part`, which binds the body or a default of a function. Its instant literals are not recorded
+    /// if another function calls that function, or if `is_string`: as in PostgreSQL, each call parses a string body.
+    fn bind_function_part<T>(
         &self,
-        function: &SqlFunction,
-        bind_body: impl FnOnce() -> Result<T>,
+        is_string: bool,
+        bind_part: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let outer_literals = function.has_string_body.then(|| self.instant_literals.take());
-        let body = bind_body();
+        let is_nested = self.is_in_function.replace(true);
+        let outer_literals = (is_string || is_nested).then(|| self.instant_literals.take());
+        let part = bind_part();
         if let Some(literals) = outer_literals {
             self.instant_literals.replace(literals);
         }
-        body
+        self.is_in_function.set(is_nested);
+        part
     }
 
     /// Returns the value of each parameter of `function`, under its name and under its number.
@@ -227,10 +230,10 @@ impl Binder<'_> {
                         format!("parameter {number} has type {target}, not {}", value.sql_type);
                     return Err(build_mismatch_error(cause));
                 }
-                (None, Some(default)) => {
+                (None, Some(default)) => self.bind_function_part(false, || {
                     let value = self.bind_expression(default, &Scope::default())?;
-                    self.convert_function_result(value, parameter.type_oid)?
-                }
+                    self.convert_function_result(value, parameter.type_oid)
+                })?,
                 (None, None) => {
                     return Err(build_mismatch_error(format!("parameter {number} has no value")));
                 }

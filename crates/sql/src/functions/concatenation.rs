@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
 };
 
 /// Replaces `concat` and `concat_ws` in `state` by functions that keep all of their arguments.
@@ -24,17 +24,7 @@ pub(crate) fn register_concatenations(state: &mut SessionState) -> Result<()> {
 struct UnsimplifiedFunction(Arc<ScalarUDF>);
 
 impl ScalarUDFImpl for UnsimplifiedFunction {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
-        self.0.return_type(argument_types)
-    }
+    crate::delegate_function_declaration!(0);
 
     fn coerce_types(&self, argument_types: &[DataType]) -> Result<Vec<DataType>> {
         self.0.coerce_types(argument_types)

@@ -55,6 +55,27 @@ use rumordb_types::SqlResult;
 
 use crate::wrap_error;
 
+/// Implements `name`, `signature` and `return_type` of a wrapper as those of the DataFusion function in `$field`.
+#[macro_export]
+macro_rules! delegate_function_declaration {
+    ($field:tt) => {
+        fn name(&self) -> &str {
+            self.$field.name()
+        }
+
+        fn signature(&self) -> &datafusion::logical_expr::Signature {
+            self.$field.signature()
+        }
+
+        fn return_type(
+            &self,
+            argument_types: &[arrow::datatypes::DataType],
+        ) -> datafusion::common::Result<arrow::datatypes::DataType> {
+            self.$field.return_type(argument_types)
+        }
+    };
+}
+
 /// Returns every scalar function of this module, for a session's registry.
 pub(crate) fn list_scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     let shared = arithmetic::ARITHMETIC_FUNCTIONS.iter().chain(&*internal::INTERNAL_FUNCTIONS);

@@ -17,7 +17,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
 };
 use itertools::Itertools;
 use rumordb_types::provenance::measure_heap_size;
@@ -257,17 +257,7 @@ fn measure_argument(argument: &ColumnarValue) -> Result<Vec<u128>> {
 }
 
 impl ScalarUDFImpl for CheckedFunction {
-    fn name(&self) -> &str {
-        self.inner.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.inner.signature()
-    }
-
-    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
-        self.inner.return_type(argument_types)
-    }
+    crate::delegate_function_declaration!(inner);
 
     fn coerce_types(&self, argument_types: &[DataType]) -> Result<Vec<DataType>> {
         self.inner.coerce_types(argument_types)

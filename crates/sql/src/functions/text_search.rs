@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
 };
 
 use super::apply_to_arrays;
@@ -32,17 +32,7 @@ pub(crate) fn register_search_functions(state: &mut SessionState) -> Result<()> 
 struct SearchFunction(Arc<ScalarUDF>);
 
 impl ScalarUDFImpl for SearchFunction {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
-        self.0.return_type(argument_types)
-    }
+    crate::delegate_function_declaration!(0);
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
         self.0.return_field_from_args(arguments)
