@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rumordb_types::conflict_rule::CheckedInserts;
 use rumordb_types::{
     Assignment, ColumnId, CommitId, ConflictRule, ExclusiveTable, HybridTimestamp, MetadataField,
-    MetadataTag, OriginId, TableSchema, UpsertBranch, Value,
+    MetadataTag, OriginId, ResentInserts, TableSchema, UpsertBranch, Value,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -138,6 +138,12 @@ impl KeyState {
                         list_values(row),
                     ))
                 })
+            }
+            (Action::InsertNew | Action::InsertIfAbsent, None)
+                if self.may_repeat_deleted_insert(schema, commit) =>
+            {
+                let kind = ConflictKind::SkippedInsert;
+                Some(ReplayConflict::from_ignored_operation(kind, schema, action, row))
             }
             (_, None) => self.insert_absent_row(schema, commit, action, row),
             (Action::Upsert(assignments, ..) | Action::UpsertVersion1(assignments), Some(_))
@@ -279,6 +285,18 @@ impl KeyState {
         let rule = &commit.dependencies.rule;
         self.has_unseen_deletion(commit)
             || self.deleters.iter().any(|&(deleter, _)| rule.has_copied_before(deleter))
+    }
+
+    /// Returns whether the last deletion may have removed an earlier copy of an insert of `commit`: see
+    /// [`ResentInserts`]. The earlier deletions do not count, because an erasure can add to them.
+    fn may_repeat_deleted_insert(&self, schema: &TableSchema, commit: &CommitHeader) -> bool {
+        self.deleters.last().is_some_and(|&(deleter, timestamp)| {
+            let may_repeat = |ResentInserts { tables, receipt_cut }| {
+                tables.contains(&schema.id) && !receipt_cut.contains_commit(deleter)
+            };
+            commit.is_concurrent_with(deleter, timestamp)
+                && commit.dependencies.rule.get_field().is_some_and(may_repeat)
+        })
     }
 
     /// Returns the commit that has inserted the row, if there is a row.

@@ -42,7 +42,7 @@ pub use panic::AbortOnPanic;
 pub use reclaimable_cache::ReclaimableCache;
 pub use schema::{ColumnDefinition, ColumnType, Distribution, ElementType, TableSchema};
 pub use seals::Seals;
-pub use stamp::{ExclusiveTable, OwnerColumns, Stamp, StoreBoot};
+pub use stamp::{ExclusiveTable, OwnerColumns, ResentInserts, Stamp, StoreBoot};
 pub use value::Value;
 pub use version_vector::{Cut, VersionVector};
 

@@ -41,6 +41,8 @@ pub enum MetadataTag {
     FormerIdentity = 147,
     /// The columns that mark the rows which a store may update. 148 has held their values.
     OwnerColumns = 149,
+    /// The tables without stamps whose inserts another gateway may have committed too.
+    ResentInserts = 150,
 }
 
 /// A value that a [`Metadata`] can hold. Its encoding must never change: add another field instead.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash_key;
-use crate::{ColumnId, MetadataField, MetadataTag, TableId, TableSchema, Value};
+use crate::{ColumnId, MetadataField, MetadataTag, TableId, TableSchema, Value, VersionVector};
 
 /// No column has this id.
 const OWNER_ENTRY_ID: ColumnId = ColumnId(0);
@@ -53,6 +53,21 @@ pub struct ExclusiveTable(pub TableId);
 
 impl MetadataField for ExclusiveTable {
     const TAG: MetadataTag = MetadataTag::ExclusiveTable;
+}
+
+/// The inserts of a commit that another gateway may have committed too. A concurrent deletion may have removed
+/// that first copy, so they do not apply after one. Nodes write it from protocol version 9 on.
+#[derive(Serialize, Deserialize)]
+pub struct ResentInserts {
+    /// Their tables, which have no stamps.
+    pub tables: BTreeSet<TableId>,
+    /// The cut at which the gateway has read the receipts, where it exceeds the read cut of the commit. A deletion
+    /// in it has removed no first copy, because the cut would then have the receipt of that.
+    pub receipt_cut: VersionVector,
+}
+
+impl MetadataField for ResentInserts {
+    const TAG: MetadataTag = MetadataTag::ResentInserts;
 }
 
 /// The columns that a filter compares with the store, for each table without a [`Stamp::store_column`]. Their

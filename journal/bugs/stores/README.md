@@ -35,7 +35,7 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A pending sale lands in the wrong column of a table that has taken the name](successor-matches-a-reused-column-name.md)
 - [A late sale is rejected if the filter reads the time below `OR`, in a function or in a literal](time-condition-found-by-name.md)
 - [A local copy keeps a row for a day after its time filter excludes it](time-filter-lags-a-day.md)
-- [Two gateways across a network partition decide one transaction differently (partly fixed)](two-gateways-decide-one-transaction.md)
+- [Two gateways across a network partition decide one transaction differently](two-gateways-decide-one-transaction.md)
 - [A read error in one outbox file stopped a store](unreadable-outbox-file.md)
 - [Temporary tables of other clients blocked a store with a refused transaction](unrelated-ddl-postpones-a-rejection.md)
 - [A store updates another store's row unless the filter is `integer_column = current_store()`](update-reaches-another-stores-row.md)
@@ -61,3 +61,5 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [An intermediate state of a commit chose the successor of a published table](successor-chosen-within-a-commit.md)
 - [Equal inserts after a read counted once at stores](equal-inserts-of-stores-count-once.md)
 - [A till's upsert undid a deletion without a conflict](upsert-over-an-unread-deletion.md)
+- [Stores stopped after a column was renamed between two copies](column-renamed-between-two-copies.md)
+- [The second copy of a sale restored its deleted row](second-copy-restores-a-deleted-row.md)

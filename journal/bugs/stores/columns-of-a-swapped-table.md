@@ -16,8 +16,8 @@ The catalog stored the successor's alterations under the id of its copy, and loo
 
 The catalog records the successor's column names and the former table at the time of the swap. A backup stores those column names.
 
-It also stores the last names of a filter's columns in a dropped predecessor. A column that is renamed between two copies still has no match. If the filter has such a column, the stores wait with an error until `ALTER PUBLICATION`.
+It also stores the last names of a filter's columns in a dropped predecessor. A column that is renamed between two copies has [its own entry](column-renamed-between-two-copies.md).
 
 ## Tests
 
-`stores/test_swapped_table_columns.py`. Expected failure: `test_filter_follows_a_column_that_is_renamed_between_two_copies`.
+`stores/test_swapped_table_columns.py`.

@@ -19,6 +19,7 @@ LOCAL_SALE_IDS = "SELECT sale_id FROM local.sales ORDER BY 1"
 ROTATE_SALES = """ALTER TABLE sales RENAME TO old_sales; CREATE TABLE sales (LIKE old_sales INCLUDING ALL);
     INSERT INTO sales TABLE old_sales; GRANT INSERT ON sales TO store_17"""
 RENAME_COLUMN = "ALTER TABLE sales RENAME store_id TO shop_id"
+RENAME_COLUMN_AGAIN = "ALTER TABLE sales RENAME shop_id TO branch_id"
 REUSE_COLUMN_NAME = "ALTER TABLE sales ADD store_id int DEFAULT 18"
 
 
@@ -255,14 +256,36 @@ def test_row_leaves_the_copy_after_a_short_time_range(start_cluster, start_store
     wait_for_rows(till, "SELECT offer_id FROM local.offers", [(2,)], timeout_seconds=180)
 
 
-@pytest.mark.xfail(strict=True, reason="a column that is renamed between two copies has no match")
-def test_filter_follows_a_column_that_is_renamed_between_two_copies(start_cluster, start_store):
+@pytest.mark.parametrize(
+    "renames",
+    [
+        [RENAME_COLUMN],
+        [RENAME_COLUMN, REUSE_COLUMN_NAME],
+        [
+            RENAME_COLUMN,
+            REUSE_COLUMN_NAME,
+            "ALTER TABLE sales ALTER kind SET NOT NULL",
+            RENAME_COLUMN_AGAIN,
+        ],
+    ],
+    ids=["renamed", "reused_name", "three_copies"],
+)
+def test_filter_follows_a_column_that_is_renamed_between_two_copies(
+    start_cluster, start_store, renames
+):
     cluster = start_sales_cluster(start_cluster, format_publication("store_id = current_store()"))
-    till = start_store(cluster).connect()
+    store = start_store(cluster, "INSERT ON sales")
+    store.set_links()
+    till = store.connect()
+    till.execute("INSERT INTO sales VALUES (4, 17)")
     cluster.run_statements(
         "ALTER TABLE sales ALTER sale_id TYPE bigint",
-        RENAME_COLUMN,
-        "ALTER TABLE sales ALTER sale_id TYPE int",
+        *renames,
+        "ALTER TABLE sales ALTER sold_at SET NOT NULL",
         "INSERT INTO sales VALUES (3, 17)",
     )
-    wait_for_rows(till, LOCAL_SALE_IDS, [(1,), (3,)], timeout_seconds=20)
+    store.set_links(0)
+    store.wait_until_forwarded()
+    wait_for_rows(till, LOCAL_SALE_IDS, [(1,), (3,), (4,)])
+    query = "SELECT sale_id, owner_id FROM sales AS renamed (sale_id, owner_id) WHERE sale_id = 4"
+    wait_for_rows(cluster.connect(), query, [(4, 17)])

@@ -6,7 +6,13 @@ import threading
 
 import pytest
 from support.cluster import fetch_rows
-from support.connections import connect_with_token, poll_predicate
+from support.conflicts import count_conflicts_by_kind
+from support.connections import (
+    connect_with_token,
+    poll_predicate,
+    record_warnings,
+    run_all_until_visible,
+)
 from support.shops import REJECTIONS, TABLES, start_shop
 from support.stores import list_sale_ids, wait_for_rows, wait_until_complete
 
@@ -27,16 +33,63 @@ def heal_partition(cluster, minority, majority):
     wait_for_rows(majority, "SELECT price FROM items WHERE item_id = 100", [(1,)])
 
 
-@pytest.mark.xfail(strict=True, reason="a table with only inserts has no stamps")
-def test_second_copy_restores_no_deleted_sale(start_cluster, start_store):
+def format_sales(row_count):
+    """Return an INSERT that reads no table, with the ids from 1 to `row_count`."""
+    return "INSERT INTO sales VALUES " + ", ".join(f"({id + 1}, 17)" for id in range(row_count))
+
+
+STOCK_UPDATE = "UPDATE stock SET quantity = quantity - 1 WHERE item_id = 1"
+SALE_STATEMENTS = {
+    "one_row": format_sales(1),
+    "do_nothing": format_sales(1) + " ON CONFLICT DO NOTHING",
+    "with_edit": f"{format_sales(1)}; {STOCK_UPDATE}",
+    "blocks": format_sales(10_000),
+}
+
+
+@pytest.mark.parametrize("statement", SALE_STATEMENTS.values(), ids=SALE_STATEMENTS)
+def test_second_copy_restores_no_deleted_sale(start_cluster, start_store, statement):
     cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
-    till.execute("INSERT INTO sales VALUES (1, 17)")
+    till.execute(statement)
+    till.execute("INSERT INTO sales VALUES (0, 17)")
+    wait_for_rows(minority, "SELECT sale_id FROM sales WHERE sale_id = 0", [(0,)])
+    deleted_count = minority.execute("DELETE FROM sales WHERE sale_id > 0").rowcount
+    store.set_links(1)
+    store.wait_until_forwarded()
+    heal_partition(cluster, minority, majority)
+    wait_until_complete(majority)
+    assert list_sale_ids(majority) == [0]
+    assert count_conflicts_by_kind(majority) == {"skipped_insert": deleted_count}
+    wait_for_rows(till, "SELECT sale_id FROM local.sales", [(0,)])
+
+
+def test_erasure_warns_about_the_second_copy_of_a_deleted_sale(start_cluster, start_store):
+    cluster, store, minority, majority, till = start_partitioned_shop(start_cluster, start_store)
+    till.execute(format_sales(1))
     wait_for_rows(minority, "SELECT sale_id FROM sales", [(1,)])
     minority.execute("DELETE FROM sales")
     store.set_links(1)
     store.wait_until_forwarded()
     heal_partition(cluster, minority, majority)
-    assert list_sale_ids(majority) == []
+    wait_until_complete(majority)
+    warnings = record_warnings(majority)
+    majority.execute("VACUUM")
+    assert any("sales" in warning for warning in warnings), warnings
+    cluster.restart_nodes(2)
+    office = connect_with_token(cluster, 2)
+    wait_until_complete(office)
+    assert list_sale_ids(office) == []
+
+
+@pytest.mark.parametrize("case", ["one_row", "with_edit"])
+def test_new_connection_inserts_a_key_whose_deletion_is_visible(start_cluster, start_store, case):
+    _, store, office, till = start_shop(start_cluster, start_store)
+    store.set_links()
+    till.execute(SALE_STATEMENTS[case])
+    run_all_until_visible(office, "INSERT INTO sales VALUES (1, 17, 5)", "DELETE FROM sales")
+    store.set_links(0)
+    store.wait_until_forwarded()
+    wait_for_rows(office, "SELECT sale_id, quantity FROM sales", [(1, 1)])
 
 
 @pytest.mark.xfail(

@@ -135,7 +135,8 @@ impl Binder<'_> {
             );
         }
         let scope = Scope { columns: &columns, ..Scope::default() };
-        let body = self.bind_function_part(function.has_string_body, || self.bind_query(query, &scope))?;
+        let body =
+            self.bind_function_part(function.has_string_body, || self.bind_query(query, &scope))?;
         if body.columns.len() != result_columns.len() {
             let message = format!(
                 "return type mismatch: function {} declares {} columns, and its query has {}",

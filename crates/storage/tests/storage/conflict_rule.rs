@@ -307,6 +307,34 @@ fn deletion_has_seen_an_insert_whose_resend_it_has_seen_unless_an_earlier_releas
 }
 
 #[test]
+fn resent_insert_yields_only_to_a_deletion_outside_the_cut_of_its_receipts() {
+    let schema = build_schema(build_definition("t"));
+    let row = build_row(1, 10, "resent");
+    for (table, has_read_deletion, expected_kind) in [
+        (schema.id, false, ConflictKind::SkippedInsert),
+        (schema.id, true, ConflictKind::InsertAfterDelete),
+        (TableId(1), false, ConflictKind::InsertAfterDelete),
+    ] {
+        let node = Node::start_default();
+        let insert = vec![build_mutation(&schema, vec![Operation::InsertNew { row: row.clone() }])];
+        commit_at(&node, 1, 1, insert.clone());
+        let deletion = vec![Operation::Delete { key: vec![Value::Integer(1)] }];
+        commit_at(&node, 1, 2, vec![build_mutation(&schema, deletion)]);
+        let receipt_cut = if has_read_deletion { node.get_vector() } else { Default::default() };
+        let mut commit = build_commit((2, 1), 3, &Default::default(), insert);
+        let metadata = Metadata::from_field(&ResentInserts { tables: [table].into(), receipt_cut });
+        commit.dependencies.rule = ConflictRule::default().add_metadata(metadata);
+        node.apply_commit(&commit);
+        let kinds = node.read_conflicts().iter().map(|found| found.kind).collect_vec();
+        assert_eq!(kinds, [expected_kind]);
+        assert_eq!(
+            node.read_table(&schema).is_empty(),
+            expected_kind == ConflictKind::SkippedInsert
+        );
+    }
+}
+
+#[test]
 fn deleted_conflict_stays_deleted_but_a_further_lost_write_is_reported() {
     let sides = Sides::start();
     let (_, conflicts) = sides.write_concurrently(sides.build_increment(1), sides.build_set(0));

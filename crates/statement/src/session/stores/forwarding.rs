@@ -68,6 +68,9 @@ pub(super) struct Forwarder {
     receipt_deadline: Instant,
     /// After this time the store may have sent its batch to another gateway.
     commit_deadline: Instant,
+    /// Whether another gateway may have had the next entries. That holds from the start of the connection, and
+    /// from a late commit, until the end of the outbox is committed.
+    may_be_resent: bool,
     /// That of the current batch.
     quorum: Quorum,
 }
@@ -109,6 +112,7 @@ impl Forwarder {
             complete_until: None,
             receipt_deadline: Instant::now(),
             commit_deadline: Instant::now() + LATE_COMMIT_TIME,
+            may_be_resent: true,
             quorum: Quorum::None,
         })
     }
@@ -148,12 +152,13 @@ impl Forwarder {
         batch.entries.retain(|(sequence, _)| *sequence > receipt.progress.applied_sequence);
         if has_entries || self.receipt_deadline <= Instant::now() {
             if !self.commit_batch(&mut publication, &mut batch, &mut receipt).await? {
-                batch.end_sequence = receipt.progress.applied_sequence;
+                (batch.end_sequence, batch.is_last) = (receipt.progress.applied_sequence, false);
             }
             // The next receipt can tell that the cluster is complete up to these entries.
             let is_idle = !has_entries && self.complete_until.is_some();
             self.receipt_deadline = Instant::now() + IDLE_RECEIPT_INTERVAL * is_idle.into();
         }
+        self.may_be_resent &= !batch.is_last;
         let applied_sequence = receipt.progress.applied_sequence;
         let last_batch = self.unreplicated_batches.back();
         if batch.end_sequence
@@ -261,6 +266,7 @@ impl Forwarder {
         if Instant::now() < self.commit_deadline {
             return Ok(());
         }
+        self.may_be_resent = true;
         let cut = collect_commits(&self.session.node, |_| true, "a batch is late").await?;
         self.refuse_later_receipt(receipt, &cut).await?;
         self.commit_deadline = Instant::now() + LATE_COMMIT_TIME;
@@ -446,6 +452,9 @@ impl Forwarder {
         let applied_sequences = self.applied_entries.list_entries(receipt.boot_id, sequences);
         let checked_tables: HashSet<_> =
             group.entries.iter().flat_map(|(_, transaction)| &transaction.checked_tables).collect();
+        let unstamped_tables = tables.iter().filter(|(_, writes)| !writes.batches.is_empty());
+        let unstamped_tables =
+            unstamped_tables.map(|(&index, _)| publication.sources[index].schema.id).collect();
         for (index, TableWrites { batches, mut operations }) in tables {
             let (table, node) = (&publication.sources[index], &self.session.node);
             let (schema, layout) =
@@ -496,6 +505,9 @@ impl Forwarder {
         next.write_count += 1;
         if !group.entries.is_empty() || !group.rejections.is_empty() {
             self.check_commit_is_not_late(receipt).await?;
+        }
+        if self.may_be_resent && self.session.node.replication.get_network().is_version_common(9) {
+            self.session.scope.store.resent_tables = unstamped_tables;
         }
         self.session.commit_implicit_transaction().await?;
         let commits = self.list_unreplicated_commits();

@@ -24,6 +24,7 @@ mod till_reads;
 mod validation;
 mod withdrawal;
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +37,8 @@ use rumordb_replication::{CommitRequest, ConfirmationRequest, ReadCut};
 use rumordb_store::CopySnapshot;
 use rumordb_store::message::{Request, Response, build_message_error};
 use rumordb_types::{
-    ColumnType, Cut, ExclusiveTable, OwnerColumns, SqlError, SqlResult, SqlState, Value,
+    ColumnType, Cut, ExclusiveTable, OwnerColumns, ResentInserts, SqlError, SqlResult, SqlState,
+    TableId, Value,
 };
 
 pub use self::feed::FeedRounds;
@@ -78,6 +80,8 @@ pub(super) struct StoreScope {
     pub forwarded_read_cut: Option<(ReadCut, ExclusiveTable)>,
     /// At a gateway: those of the tables that the store edits.
     owner_columns: OwnerColumns,
+    /// At a gateway: the tables of the [`ResentInserts`] of the commit.
+    resent_tables: BTreeSet<TableId>,
     /// In the cluster: the names whose change could affect a publication.
     name_claims: Vec<NameClaim>,
 }
@@ -91,6 +95,18 @@ impl StoreScope {
         }
         if !self.owner_columns.0.is_empty() {
             request.metadata.insert_field(&self.owner_columns);
+        }
+        if !self.resent_tables.is_empty() {
+            let is_unread = |&(origin, sequence): &_| {
+                request
+                    .read_cut
+                    .as_ref()
+                    .is_some_and(|cut| cut.vector.get_sequence(origin) < sequence)
+            };
+            let receipt_cut = request.token.vector.iter().filter(is_unread).collect();
+            request
+                .metadata
+                .insert_field(&ResentInserts { tables: self.resent_tables, receipt_cut });
         }
     }
 }

@@ -292,6 +292,9 @@ impl UnseenWrites<'_> {
                     ConflictKind::MissingRow if follows_deletions => {
                         report.add_kept_conflict(&conflict)
                     }
+                    ConflictKind::SkippedInsert if follows_deletions && state.row.is_none() => {
+                        report.add_kept_conflict(&conflict)
+                    }
                     _ => {
                         (conflict.lost_values, conflict.winning_values) = Default::default();
                         named.push((conflict, (index, id.0, losers, hidden_losers)));
