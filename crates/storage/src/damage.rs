@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, VersionVector};
+use rumordb_types::{PartitionId, SqlError, SqlResult, SqlState, TableId, VersionVector};
 
 use crate::digest::compute_cut_digest;
 use crate::manifest::Manifest;
@@ -36,6 +36,8 @@ const PASS_INTERVAL_MICROSECONDS: u64 = 60_000_000;
 pub(crate) struct Verification {
     /// The ids of the segments of earlier boots, and of damaged ones, until they are found intact.
     unverified_ids: BTreeSet<u64>,
+    /// Those of them whose last verification has failed.
+    damaged_ids: BTreeSet<u64>,
     /// The partitions whose replica this process has set aside.
     emptied_partitions: BTreeSet<PartitionId>,
     /// The lowest segment id that this pass has not visited.
@@ -71,6 +73,14 @@ impl Storage {
         // Each segment is released after its turn, so that merged files do not stay open.
         let mut segments = self.list_replica_segments(partition)?.into_iter();
         segments.try_for_each(|segment| self.verify_segment(&segment))
+    }
+
+    /// Returns whether a verification has found a segment of the generation `table_id` damaged.
+    pub fn is_table_damaged(&self, table_id: TableId) -> bool {
+        let (state, verification) = (self.state.load_full(), self.verification.lock());
+        let tables = state.replicas.values().filter_map(|replica| replica.tables.get(&table_id));
+        let mut segments = tables.flat_map(|table| &table.segments);
+        segments.any(|segment| verification.damaged_ids.contains(&segment.id))
     }
 
     /// Returns the damaged segments of `partition` among those that satisfy `is_selected`.
@@ -141,11 +151,13 @@ impl Storage {
     fn verify_segment(&self, segment: &StoredSegment) -> SqlResult<()> {
         let result =
             segment.data.verify_pages().and_then(|()| segment.commits.visit_runs(|_| Ok(())));
-        let unverified_ids = &mut self.verification.lock().unverified_ids;
-        match result {
-            Ok(()) => unverified_ids.remove(&segment.id),
-            Err(_) => unverified_ids.insert(segment.id),
-        };
+        let Verification { unverified_ids, damaged_ids, .. } = &mut *self.verification.lock();
+        for ids in [unverified_ids, damaged_ids] {
+            match result {
+                Ok(()) => ids.remove(&segment.id),
+                Err(_) => ids.insert(segment.id),
+            };
+        }
         result
     }
 

@@ -63,3 +63,5 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [A till's upsert undid a deletion without a conflict](upsert-over-an-unread-deletion.md)
 - [Stores stopped after a column was renamed between two copies](column-renamed-between-two-copies.md)
 - [The second copy of a sale restored its deleted row](second-copy-restores-a-deleted-row.md)
+- [A connected store kept a local copy with a damaged page](damaged-page-of-the-local-copy.md)
+- [A restore into the same cluster listed no gap](gap-after-a-restore-in-place.md)

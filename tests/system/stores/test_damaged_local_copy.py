@@ -1,9 +1,9 @@
-"""An offline store sells, and answers correctly or not at all, with a damaged file of its local copy."""
+"""With a damaged file of its local copy, a store sells, answers correctly or not at all, and reloads."""
 
 import pytest
-from support.cluster import fetch_rows
+from support.cluster import fetch_rows, wait_until
 from support.connections import fetch_rows_or_sqlstate
-from support.shops import start_shop
+from support.shops import PUBLICATION, TABLES, start_shop
 from support.stores import wait_for_rows
 
 QUANTITY = "SELECT sum(quantity) FROM local.stock"
@@ -42,3 +42,28 @@ def test_store_sells_with_an_empty_storage_log(start_cluster, start_store):
     till.execute("INSERT INTO sales VALUES (3, 17)")
     store.set_links(0)
     wait_for_rows(till, "SELECT sale_id FROM local.sales ORDER BY 1", [(1,), (2,), (3,)])
+
+
+def test_store_reloads_a_copy_with_a_damaged_page_once(start_cluster, start_store):
+    row_count = 400_000
+    insert = f"INSERT INTO stock SELECT 17, id, 100, md5(id::text) FROM generate_series(4, {row_count}) AS id"
+    _, store, _, _ = start_shop(start_cluster, start_store, setup=(*TABLES, insert, PUBLICATION))
+
+    def list_segments():
+        return list(store.data_directory.rglob("*.segment"))
+
+    def count_reloads():
+        return (store.directory / "store.log").read_text().count("loaded the local copy")
+
+    wait_until(list_segments, 120, "the local copy has a segment")
+    store.wait_for_copy_updates()
+    store.kill()
+    for path in list_segments():
+        contents = bytearray(path.read_bytes())
+        contents[len(contents) // 2] ^= 1
+        path.write_bytes(contents)
+    previous_count = count_reloads()
+    query = "SELECT count(*), sum(quantity), max(label), max(item_id) FROM local.stock"
+    wait_for_rows(store.start(), query, [(row_count, 100 * row_count, "tea", row_count)])
+    store.wait_for_copy_updates()
+    assert count_reloads() <= previous_count + 1

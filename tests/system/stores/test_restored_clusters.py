@@ -9,7 +9,13 @@ import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import capture_error
 from support.loading import restore_backup, write_backup
-from support.stores import wait_for_rows
+from support.stores import (
+    insert_sales,
+    list_sale_ids,
+    start_shop,
+    wait_for_rows,
+    wait_until_complete,
+)
 
 
 def get_sqlstate(connection, statement):
@@ -275,3 +281,31 @@ def test_restored_cluster_lists_the_sales_that_it_lacks(
     wait_for_rows(office, "SELECT sale_id FROM sales ORDER BY 1", [(1,), (4,)])
     query = "SELECT store_id, error_code, left(reason, 19) FROM system.store_rejections"
     assert fetch_rows(office, query) == [(17, "58R01", "transactions 2 to 3")]
+
+
+@pytest.mark.parametrize("has_gap", [True, False], ids=["gap", "complete_backup"])
+def test_restore_into_the_same_cluster_lists_the_discarded_sales(
+    start_cluster, add_store, tmp_path, has_gap
+):
+    cluster, store, _, till = start_shop(start_cluster, add_store)
+    insert_sales(till, [1])
+    store.wait_until_forwarded()
+    wait_until_complete(cluster.connect())
+    write_backup(cluster, tmp_path / "backup")
+    if has_gap:
+        insert_sales(till, [2])
+        store.wait_until_forwarded()
+    store.set_links()
+    insert_sales(till, [3])
+    cluster.run_statements(
+        """DROP TABLE sales, payments, items, rumordb_stores.receipts, rumordb_stores.publications,
+            rumordb_stores.subscriptions, rumordb_stores.store_rejections CASCADE""",
+        "DROP ROLE store_17",
+    )
+    restore_backup(cluster, tmp_path / "backup")
+    store.set_links(0)
+    office = cluster.connect()
+    wait_until_complete(office)
+    assert list_sale_ids(office) == [1, 3]
+    query = "SELECT error_code, left(reason, 19) FROM system.store_rejections"
+    assert fetch_rows(office, query) == [("58R01", "transactions 2 to 2")] * has_gap

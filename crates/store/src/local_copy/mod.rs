@@ -165,10 +165,12 @@ impl LocalCopy {
 
     pub fn build_change_request(&self) -> ChangeRequest {
         let is_recent = |time: DateTime<Utc>| (Utc::now() - time).abs() < RELOAD_INTERVAL;
+        let needs_reload =
+            !self.current.load_time.is_some_and(is_recent) || self.has_damaged_table();
         let tables: Vec<_> = self.current.tables.iter().map(|table| (**table).clone()).collect();
         ChangeRequest {
             tables_hash: hash_tables(&tables),
-            cut: self.current.cut.clone().filter(|_| self.current.load_time.is_some_and(is_recent)),
+            cut: self.current.cut.clone().filter(|_| !needs_reload),
             replicated_cut: self.current.replicated_cut.clone(),
             released_cut: self.outbox.get_released_cut(),
             boot_ids: self.outbox.list_boot_ids(),
@@ -212,6 +214,15 @@ impl LocalCopy {
                 self.apply_outbox(&state, start_sequence).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether a current table has a damaged page. No peer can repair that.
+    fn has_damaged_table(&self) -> bool {
+        let (storage, local_ids) = (self.replication.get_storage(), &self.current.local_ids);
+        let catalog = storage.get_catalog();
+        let edit_tables = local_ids.iter().filter_map(|&id| keys::find_edit_table(&catalog, id));
+        let mut ids = local_ids.iter().copied().chain(edit_tables.map(|table| table.schema.id));
+        ids.any(|id| storage.is_table_damaged(id))
     }
 
     fn is_intact(&self, state: &CopyState) -> bool {

@@ -30,7 +30,7 @@ use super::publication::Publication;
 use super::receipts::{BootProgress, encode_receipt_commits};
 use super::validation::{Rejection, TableWrites, ValidWrites, Validator, is_size_error};
 use super::withdrawal::{AppliedEntries, SequenceRanges};
-use super::{collect_commits, get_store_table, parse_comparable_cut, resolve_replicated_cut};
+use super::{collect_commits, get_store_table, may_precede_restore, resolve_replicated_cut};
 use crate::node::Node;
 use crate::principal::Principal;
 use crate::session::Session;
@@ -137,7 +137,7 @@ impl Forwarder {
             Publication::read(&node, self.store_id, self.publication.take()).await?;
         let mut receipt = self.take_receipt_row(&batch, &publication).await?;
         if let Some(text) = batch.predecessor_cut.as_deref()
-            && parse_comparable_cut(&node, Some(text))?.is_none()
+            && may_precede_restore(&node, text)?
         {
             let first_sequence =
                 batch.entries.first().map(|(sequence, _)| sequence.saturating_sub(1));

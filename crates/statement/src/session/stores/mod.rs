@@ -292,11 +292,23 @@ async fn resolve_replicated_cut(node: &Node, text: Option<&str>) -> SqlResult<Cu
             collect_commits(node, |missing_count| missing_count == 0, reason).await?
         }
     };
-    // The last commit of a restore creates this view, and depends on the receipts of the former cluster.
-    let catalog = node.replication.get_storage().get_catalog();
-    catalog.find_relation_in(STORE_SCHEMA, "stores").inspect(|view| cut.join(&view.creation));
+    cut.join(&get_restore_cut(node));
     node.replication.get_view().get_seals().remove_void_commits(&mut cut.vector);
     Ok(cut)
+}
+
+/// Returns the cut of the last restore of the receipts, or else of their creation.
+fn get_restore_cut(node: &Node) -> Cut {
+    // The last commit of a restore creates this view, and depends on the receipts of the former cluster.
+    let catalog = node.replication.get_storage().get_catalog();
+    let view = catalog.find_relation_in(STORE_SCHEMA, "stores");
+    view.map(|view| view.creation.clone()).unwrap_or_default()
+}
+
+/// Returns whether a restore, into another cluster or into this one, may have followed a store's cut `text`.
+fn may_precede_restore(node: &Node, text: &str) -> SqlResult<bool> {
+    let cut = parse_comparable_cut(node, Some(text))?;
+    Ok(cut.is_none_or(|cut| !cut.vector.covers(&get_restore_cut(node).vector)))
 }
 
 /// Returns a cut with every commit that a node has acknowledged before the call, except for the nodes that
