@@ -23,6 +23,7 @@ from support.lost_nodes import (
     count_sales,
     remove_dead_nodes,
     replace_disks_and_wait_for_seal,
+    restore_first_config,
     start_with_partial_commit,
 )
 from support.network_faults import fail_node_after_heal, isolate_last_node
@@ -400,8 +401,12 @@ def test_replaced_majority_does_not_answer_from_its_empty_catalog(
         assert tables == [("sales",)]
 
 
+@pytest.mark.xfail_cases(
+    "machines", raises=AssertionError, strict=True, reason="they have the files of a new cluster"
+)
+@pytest.mark.parametrize("replaced", ["disks", "machines"])
 def test_first_nodes_on_empty_disks_with_an_outdated_config_form_no_new_cluster(
-    start_cluster, spawn_node
+    start_cluster, spawn_node, replaced
 ):
     """n0, n1 and n2 have the node.toml of the first layout, and the added n3 is down."""
     cluster = start_cluster(memory_mib=256)
@@ -413,7 +418,10 @@ def test_first_nodes_on_empty_disks_with_an_outdated_config_form_no_new_cluster(
     cluster.kill_nodes()
     for index, config_text in enumerate(config_texts):
         shutil.rmtree(cluster.nodes[index]["data_directory"])
-        get_node_paths(cluster, index)[0].write_text(config_text)
+        if replaced == "machines":
+            restore_first_config(cluster, index, config_text)
+        else:
+            get_node_paths(cluster, index)[0].write_text(config_text)
         spawn_node(*get_node_paths(cluster, index))
     connections = [
         wait_until(lambda index=index: try_connect(cluster, index)) for index in range(3)
