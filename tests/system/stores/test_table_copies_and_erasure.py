@@ -36,6 +36,7 @@ def forward_sale_after_ddl(start_cluster, add_store, alterations, key="PRIMARY K
         [RENAME, ADD, COPY],
         [COPY, RENAME, ADD],
         [RENAME, ADD, COPY, SECOND_COPY],
+        [COPY, RENAME, ADD, SECOND_COPY],
         [
             "ADD amount_cents int",
             "RENAME amount_cents TO spare",
@@ -44,7 +45,7 @@ def forward_sale_after_ddl(start_cluster, add_store, alterations, key="PRIMARY K
             COPY,
         ],
     ],
-    ids=["before_copy", "after_copy", "before_two_copies", "swapped"],
+    ids=["before_copy", "after_copy", "before_two_copies", "between_copies", "swapped"],
 )
 def test_value_follows_its_renamed_column(start_cluster, add_store, alterations):
     office, till = forward_sale_after_ddl(start_cluster, add_store, alterations)
@@ -55,8 +56,8 @@ def test_value_follows_its_renamed_column(start_cluster, add_store, alterations)
 
 @pytest.mark.parametrize(
     "alterations",
-    [["DROP amount", ADD, COPY], [COPY, RENAME, ADD, SECOND_COPY]],
-    ids=["dropped", "renamed_between_copies"],
+    [["DROP amount", ADD, COPY]],
+    ids=["dropped"],
 )
 def test_column_without_a_match_rejects_the_transaction(start_cluster, add_store, alterations):
     office, _ = forward_sale_after_ddl(start_cluster, add_store, alterations)
