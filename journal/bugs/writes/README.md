@@ -102,3 +102,4 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A write was checked against only one of the queries that may have shown its value](grouped-and-uncertain-scans.md)
 - [The limits of read tracking removed conflicts](read-tracking-limits-removed-conflicts.md)
 - [A value of `RETURNING` did not count after a `TRUNCATE` and a reload](returned-value-after-a-reload.md)
+- [Lost updates of indirectly shown or assigned values were not listed](values-shown-indirectly.md)

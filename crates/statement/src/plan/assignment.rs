@@ -131,22 +131,28 @@ impl AssignmentPlan {
     }
 
     /// Returns whether the written value is computed from the row in every case. That of
-    /// `coalesce($1, c)` may come from the client.
+    /// `coalesce($1, c)` may come from the client, and so may a constant that only other columns select.
     fn is_recomputed(&self, scope: &TableScope) -> bool {
+        let reads_column = |expression: &Expr| {
+            syntax::contains_expression(expression, |part| {
+                scope.match_column(part) == Some(self.column)
+            }) || scope.has_row_wildcard(expression)
+        };
+        let is_constant = |argument: &ast::FunctionArg| matches!(argument, ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) if !scope.may_read_row(value));
         let may_omit_row = |part: &Expr| match part {
             Expr::Case { conditions, else_result, .. } => {
                 let mut results =
                     conditions.iter().map(|case| &case.result).chain(else_result.as_deref());
                 results.any(|result| !scope.may_read_row(result))
-                    && !conditions.iter().any(|case| scope.may_read_row(&case.condition))
+                    && !conditions.iter().any(|case| reads_column(&case.condition))
             }
             Expr::Function(
                 call @ ast::Function { args: ast::FunctionArguments::List(list), .. },
-            ) => {
-                syntax::get_function_name(call) == "coalesce"
-                    && matches!(list.args.first(), Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(first)))
-                        if !scope.may_read_row(first))
-            }
+            ) => match &*syntax::get_function_name(call) {
+                "coalesce" => list.args.first().is_some_and(is_constant),
+                "least" | "greatest" => list.args.iter().any(is_constant) && !reads_column(part),
+                _ => false,
+            },
             _ => syntax::is_subquery(part),
         };
         match &self.value {

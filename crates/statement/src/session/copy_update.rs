@@ -12,6 +12,7 @@ use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use rumordb_catalog::Privilege;
+use rumordb_transaction::StatementWrite;
 use rumordb_types::{
     Assignment, AssignmentAction, MutationBody, Operation, SqlError, SqlResult, SqlState,
     TableSchema, UpsertBranch, Value,
@@ -74,7 +75,13 @@ impl Session {
                 if !is_restore {
                     self.check_row_growth(&mapping.table, &operations).await?;
                 }
+                let index = self.transaction.writes.get_mutation_count();
                 self.buffer_writes(&mapping.table, MutationBody::Operations(operations))?;
+                self.read_set.record_write(
+                    &mut self.transaction,
+                    index,
+                    &StatementWrite::default(),
+                );
             }
         }
         Ok(row_count)

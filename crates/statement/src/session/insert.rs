@@ -26,6 +26,7 @@ use rumordb_types::{
 };
 
 use super::modify::expand_row;
+use super::scan_results::ResultRecipient;
 use super::{Arguments, Outcome, RowSource, Rows, Session};
 use crate::plan::query::{build_indexed_input, build_row_input};
 use crate::plan::{
@@ -170,6 +171,7 @@ impl Session {
             Some(Returning::Query(query, _)) => {
                 let inputs = vec![build_row_input(schema, &writes.returned_rows)?];
                 let query = Returning::bind_input(query, schema)?;
+                self.snapshot.result_recipient = ResultRecipient::Returning(None);
                 let result = self.run_query(&query, arguments, inputs).await?;
                 // An error in an expression must fail the statement even if the client fetches no row.
                 let batches: Vec<_> =

@@ -24,10 +24,13 @@ pub(super) struct ValuePath {
     pub has_each_row: bool,
     /// Whether the result has the values unchanged, so that it shows if a join has no rows.
     is_unchanged: bool,
+    /// Whether a window function can pass a value to the result row of another row.
+    pub is_windowed: bool,
 }
 
 impl ValuePath {
-    const INDIRECT: Self = Self { is_direct: false, has_each_row: false, is_unchanged: false };
+    const INDIRECT: Self =
+        Self { is_direct: false, has_each_row: false, is_unchanged: false, is_windowed: false };
 }
 
 /// Returns the indices of the columns of `table` from which `plan` computes its result, some repeatedly.
@@ -36,7 +39,12 @@ pub(super) fn list_result_sources(
     table: &TableSchema,
     is_scanned_once: bool,
 ) -> Vec<(usize, ValuePath)> {
-    let path = ValuePath { is_direct: true, has_each_row: true, is_unchanged: is_scanned_once };
+    let path = ValuePath {
+        is_direct: true,
+        has_each_row: true,
+        is_unchanged: is_scanned_once,
+        is_windowed: false,
+    };
     let mut pending = Vec::from_iter(list_columns(plan).map(|column| (column, path)));
     let (mut visited, mut sources) = (HashSet::new(), Vec::new());
     while let Some(((plan, index), mut path)) = pending.pop() {
@@ -77,13 +85,15 @@ pub(super) fn list_result_sources(
                 }
                 _ => None,
             };
+            let is_windowed = path.is_windowed || matches!(plan, LogicalPlan::Window(_));
+            let path = ValuePath { is_windowed, ..ValuePath::INDIRECT };
             match expressions {
                 Some(lists) => lists.into_iter().flatten().for_each(|expression| {
-                    add_operands(plan, expression, ValuePath::INDIRECT, &mut pending);
+                    add_operands(plan, expression, path, &mut pending);
                 }),
                 None => {
                     let columns = plan.inputs().into_iter().flat_map(list_columns);
-                    pending.extend(columns.map(|column| (column, ValuePath::INDIRECT)));
+                    pending.extend(columns.map(|column| (column, path)));
                 }
             }
         }

@@ -18,8 +18,8 @@ use super::scan_columns::{
 };
 use super::scan_conditions::ScanCondition;
 use super::{BatchStream, Session};
-use crate::plan::PlanKind;
 use crate::plan::query::BoundQuery;
+use crate::plan::{ModifyPlan, PlanKind, Returning};
 
 /// Who receives the rows of the queries of a statement.
 #[derive(Default)]
@@ -28,8 +28,8 @@ pub(super) enum ResultRecipient {
     #[default]
     Server,
     Client,
-    /// A write to this table, whose `RETURNING` clause may show the values that it reads of other tables.
-    Returning(TableId),
+    /// A write whose `RETURNING` clause may show the values that it reads. The scan of this statement also has its own rows.
+    Returning(Option<Arc<ModifyPlan>>),
     /// A cursor, which adds the rows to these scans when the client fetches them.
     Cursor(Vec<Arc<ScannedKeys>>),
 }
@@ -43,11 +43,9 @@ impl ResultRecipient {
                 Self::Client
             }
             PlanKind::DeclareCursor(..) => Self::Cursor(Vec::new()),
-            PlanKind::Insert(plan) if plan.returning.is_some() => {
-                Self::Returning(plan.table.schema.id)
-            }
+            PlanKind::Insert(plan) if plan.returning.is_some() => Self::Returning(None),
             PlanKind::Modify(plan) if plan.returning.is_some() => {
-                Self::Returning(plan.table.schema.id)
+                Self::Returning(Some(plan.clone()))
             }
             _ => Self::Server,
         }
@@ -75,11 +73,12 @@ impl Session {
     pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<Access> {
         let classify_table = |table: &Arc<CatalogTable>| {
             let (plan, schema) = (&query.plan, &table.schema);
-            let keys = match self.snapshot.result_recipient {
+            let keys = match &self.snapshot.result_recipient {
                 ResultRecipient::Server => None,
-                ResultRecipient::Returning(target) if target == schema.id => None,
-                ResultRecipient::Returning(_) => {
-                    match_returned_values(&self.node.session_state, plan, schema)
+                ResultRecipient::Returning(modify) => {
+                    let modify = modify.as_ref().filter(|found| found.table.schema.id == schema.id);
+                    let clause = modify.and_then(|found| found.returning.as_ref());
+                    match_returned_values(&self.node.session_state, plan, schema, clause)
                 }
                 _ => match_scanned_keys(&self.node.session_state, plan, schema),
             };
@@ -120,6 +119,12 @@ fn match_scanned_keys(
     let sources = list_result_sources(plan, schema, scan_count == 1);
     if !has_rows && sources.is_empty() {
         return None;
+    }
+    // The rows that the result omits can have supplied values to the others.
+    if sources.iter().any(|(_, path)| path.is_windowed) && may_omit_window_rows(plan) {
+        let columns = sources.iter().map(|&(column, _)| (column, Exposure::Possible));
+        let values = SelectedValues::new(schema.clone(), Exposure::None, columns);
+        return Some(ScannedKeys::new(values, Vec::new(), None, true));
     }
     if scan_count > 1
         && !sources.iter().any(|(_, path)| path.has_each_row)
@@ -163,16 +168,21 @@ fn match_scanned_keys(
 }
 
 /// Returns the values of the table of `schema` that `plan` passes to a write, whose result may show any of them.
+/// If that write modifies the table, it has `clause`, and one scan finds its own rows.
 fn match_returned_values(
     state: &Arc<SessionState>,
     plan: &LogicalPlan,
     schema: &Arc<TableSchema>,
+    clause: Option<&Returning>,
 ) -> Option<Arc<ScannedKeys>> {
-    let sources = list_result_sources(plan, schema, false);
-    sources.first()?;
-    let columns = sources.into_iter().map(|(column, _)| (column, Exposure::Possible));
-    let values = SelectedValues::new(schema.clone(), Exposure::None, columns);
     let is_scanned_once = count_scans(plan, schema.id, |_| false) == 1;
+    let mut sources = list_result_sources(plan, schema, false);
+    if let Some(clause) = clause {
+        sources.retain(|&(column, _)| !is_scanned_once && clause.may_return_column(column));
+    }
+    sources.first()?;
+    let values =
+        SelectedValues::from_write(schema.clone(), sources.into_iter().map(|(column, _)| column));
     let condition = is_scanned_once.then(|| ScanCondition::match_plan(state, plan, schema.id));
     Some(ScannedKeys::new(
         values,
@@ -216,10 +226,17 @@ fn match_union(
 }
 
 fn may_omit_rows(plan: &LogicalPlan) -> bool {
-    let is_selective = |node: &LogicalPlan| {
-        Ok(matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Limit(_)))
-    };
-    plan.exists(is_selective).unwrap_or(false)
+    plan.exists(|node| Ok(is_selective(node))).unwrap_or(false)
+}
+
+/// Returns whether `plan` can omit rows of the output of a window function.
+fn may_omit_window_rows(plan: &LogicalPlan) -> bool {
+    let is_window = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Window(_)));
+    plan.exists(|node| Ok(is_selective(node) && node.exists(is_window)?)).unwrap_or(true)
+}
+
+fn is_selective(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Limit(_))
 }
 
 /// Returns the number of the scans of `table` in `plan` that are not below a node that `is_skipped`.

@@ -298,6 +298,7 @@ impl ReadSet {
         };
         self.advance_time();
         self.last_commit = Some(*id);
+        self.selections.uncommitted_rows = Vec::new();
         self.selections.add_deferred_queries();
         let time = self.selections.take_time();
         self.selections.writes.record_commit(pending_writes, *id, time);

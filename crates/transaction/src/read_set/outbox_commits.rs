@@ -66,3 +66,14 @@ impl ReadSet {
 pub(super) fn is_till_cut(cut: &VersionVector) -> bool {
     cut.get_sequence(ReadSet::OUTBOX_ORIGIN) > 0
 }
+
+/// Returns `cut` with `last_commit`, if that is the commit of a till.
+pub(super) fn include_outbox_commit(
+    mut cut: VersionVector,
+    last_commit: Option<CommitId>,
+) -> VersionVector {
+    if let Some(CommitId { origin: ReadSet::OUTBOX_ORIGIN, sequence }) = last_commit {
+        cut.advance_origin(ReadSet::OUTBOX_ORIGIN, sequence);
+    }
+    cut
+}

@@ -24,7 +24,8 @@ use rumordb_types::{
 
 use super::earlier_reads::EarlierReads;
 use super::operations::{RowId, identify_row, inserts_row, overwrites_column};
-use super::{Access, ReadSet, RowReader, ScannedKeys};
+use super::outbox_commits::include_outbox_commit;
+use super::{Access, ReadSet, RowReader, ScannedKeys, SelectedValues};
 use crate::{Row, Transaction, WriteSet};
 
 /// The number of commits with `RETURNING` that a session remembers, and of their rows.
@@ -388,7 +389,7 @@ impl ReadSet {
     ) {
         self.advance_time();
         let (returned, uses) = (&mut self.returned_rows, &mut transaction.returned_row_uses);
-        let statement_rows = std::mem::take(&mut uses.statement_rows);
+        let mut statement_rows = std::mem::take(&mut uses.statement_rows);
         let Some(Mutation { schema, body: MutationBody::Operations(operations) }) =
             transaction.writes.get_mutation(index)
         else {
@@ -414,14 +415,27 @@ impl ReadSet {
                 uses.overwrites.push((index, overwrite));
             }
         }
-        if write.is_deletion {
-            return;
-        }
         // The client has not read a value that the statement itself assigns.
         let constants =
             write.constant_columns.iter().map(|&column| schema.columns[column].id).collect_vec();
-        for (row, mut values) in statement_rows {
+        for (_, values) in &mut statement_rows {
             values.retain(|value| !constants.contains(&value.column));
+        }
+        if let (Some(cut), Some((_, values))) = (&transaction.cut, statement_rows.first())
+            && !values.is_empty()
+        {
+            let columns = values.iter().filter_map(|value| schema.find_column_by_id(value.column));
+            let values = Arc::new(SelectedValues::from_write(schema.clone(), columns));
+            let (rows, cut) = (&mut self.selections.uncommitted_rows, &cut.vector);
+            let free_count = MAX_ROW_COUNT.saturating_sub(rows.len());
+            let cut = Arc::new(include_outbox_commit(cut.clone(), self.last_commit));
+            let new_rows = statement_rows.iter().take(free_count);
+            rows.extend(new_rows.map(|(row, _)| (*row, values.clone(), cut.clone())));
+        }
+        if write.is_deletion {
+            return;
+        }
+        for (row, values) in statement_rows {
             remove_columns(&mut returned.rows, row, &values);
             if !values.is_empty() && uses.results.len() < MAX_ROW_COUNT {
                 uses.results.push((index, row, values));

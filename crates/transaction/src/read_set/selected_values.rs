@@ -29,6 +29,8 @@ pub struct SelectedValues {
     default_exposure: Exposure,
     /// The hash of each value in the row of a lookup. Empty if the lookup has found no row.
     value_hashes: Option<Box<[u32]>>,
+    /// Whether a write has read them, so that they are no source of any other value.
+    pub(super) is_input_of_write: bool,
 }
 
 impl SelectedValues {
@@ -42,7 +44,13 @@ impl SelectedValues {
         for (index, exposure) in columns {
             exposures[index] = exposures[index].max(exposure);
         }
-        Self { schema, exposures, default_exposure, value_hashes: None }
+        Self { schema, exposures, default_exposure, value_hashes: None, is_input_of_write: false }
+    }
+
+    /// Returns the values of a write whose `RETURNING` clause may show the columns with `indices`.
+    pub fn from_write(schema: Arc<TableSchema>, indices: impl Iterator<Item = usize>) -> Self {
+        let columns = indices.map(|index| (index, Exposure::Possible));
+        Self { is_input_of_write: true, ..Self::new(schema, Exposure::None, columns) }
     }
 
     /// Returns the values of a lookup that has found `row`, and has returned the columns with `indices`.

@@ -81,6 +81,8 @@ pub(super) struct Selections {
     pub deferred_lookups: HashMap<RowId, Vec<Arc<SelectedValues>>>,
     /// The scans among them.
     pub deferred_scans: Vec<(TableId, Arc<ScannedKeys>)>,
+    /// The rows that its `RETURNING` clauses have shown, each with its cut. A rollback makes them lookups.
+    pub uncommitted_rows: Vec<(RowId, Arc<SelectedValues>, Arc<VersionVector>)>,
     /// The selected rows that the open transaction has written before such a query of them.
     pub earlier_written_rows: HashSet<RowId>,
     /// The number of mutations of each table that `earlier_written_rows` reflects.
@@ -275,6 +277,9 @@ impl Selections {
                 _ => {}
             }
         }
+        for ((table, key_hash), values, cut) in std::mem::take(&mut self.uncommitted_rows) {
+            self.add_selection(table, Access::Lookup(key_hash, values), &cut);
+        }
     }
 
     /// Makes the writes of `buffer` to `table` keep their sources, whatever queries follow.
@@ -383,7 +388,9 @@ impl Selections {
             }
             Access::Aggregation(_) => {}
         }
-        self.latest_scans.insert(table, selection);
+        if !selection.values.is_input_of_write {
+            self.latest_scans.insert(table, selection);
+        }
         if self.latest_scans.len() > MAX_SELECTION_COUNT {
             let oldest_time = self.latest_scans.values().map(|scan| scan.time).min();
             self.latest_scans.retain(|_, scan| Some(scan.time) != oldest_time);
