@@ -240,7 +240,6 @@ pub fn is_internal_table(id: TableId) -> bool {
         ARCHIVE_TABLE_ID,
         MARKER_TABLE_ID,
         REPLICATED_MARKER_TABLE_ID,
-        crate::conflicts::search::skipped_scans::SKIPPED_SCAN_TABLE_ID,
     ]
     .contains(&id)
 }

@@ -47,21 +47,7 @@ impl Session {
         };
         let keys = match keys {
             Ok(keys) => keys,
-            Err(KeyListError::NeedsQuery) => {
-                let bindings = self.build_bindings(arguments);
-                let skipped = self.list_skipped_keys(plan, &bindings, &[Row::new()], &[]);
-                if let [Operation::Skip { write, .. }] = &skipped[..]
-                    && self.node.replication.get_network().is_version_common(9)
-                {
-                    let record = rumordb_storage::Storage::build_skipped_scan(
-                        schema.id,
-                        rand::random(),
-                        write,
-                    );
-                    self.transaction.writes.add_mutation(&self.node, record)?;
-                }
-                return Ok(Vec::new());
-            }
+            Err(KeyListError::NeedsQuery) => return Ok(Vec::new()),
             Err(KeyListError::TooManyKeys) => {
                 let message = format!(
                     "the statement names more than {MAX_LISTED_KEY_COUNT} keys, and can miss their \

@@ -1,7 +1,6 @@
 //! Finds the keys of a table that may have conflicts at a cut, and replays them.
 
 pub(crate) mod erased_writes;
-pub(crate) mod skipped_scans;
 
 use std::sync::Arc;
 
@@ -223,9 +222,6 @@ impl<'a> ConflictSearch<'a> {
         filter: &ConflictFilter,
         visit_batch: &mut ConflictVisitor,
     ) -> SqlResult<()> {
-        if self.seen_by_drop.is_none() {
-            visit_batch(self.list_skipped_scans()?)?;
-        }
         self.visit_candidate_keys(filter, |batch| self.replay_keys(batch, visit_batch))
     }
 
