@@ -17,6 +17,7 @@ Tables are merged only between transactions, and by their last use. Otherwise th
 
 - A `DELETE` after the 1,000 lookups and the `VACUUM FULL`. Its false conflict would [keep the row from being erased](discarded-cut-prevents-erasure.md).
 - A large commit whose oldest query had the same value as the latest. Comparing all queries [took up to 90 times as long](large-write-after-many-aggregates.md), and naming all unchanged values fills the 4,096 entries of a commit.
+- The limit of written rows. Without the record of its own writes, a connection that kept its queries would conflict with itself on each of those rows. No fix was tried.
 - `RETURNING` beyond 32 commits or 1,024 rows. Merging those values into queries was rejected on paper: own writes are only tracked while a query exists, so a sole writer would conflict with itself.
   If they were tracked, `INSERT ... RETURNING *` would fill the 4,000 written rows, and the connection would forget its real queries.
 

@@ -23,6 +23,18 @@ keeps the last 16 MiB of a key's skips. A summary only sets its conflict flag, a
 
 **Limit.** A statement that finds its rows by a scan has no key to record. Like a `SELECT`, it only gets the notice: see [the proof](../consistency/pool-misses-its-write.md#fix).
 
+**Failed attempt for scans.** The commit "Try listing a skipped scan through a record in each partition" stores the table, the silent nodes and the assigned constants in a replicated internal table.
+A partition lists the record if its table has an insert of such a node that has an earlier timestamp and is not in the statement's cut. `test_skipped_update_without_a_key_applies_or_is_listed` then passed,
+and 82 other cases of network partitions were unchanged. It was reverted for these reasons. The first is measured, and the others follow from its code.
+
+- Storage cannot evaluate the `WHERE`, and a commit does not name its client. On 6 nodes, 20 updates listed 120 conflicts without a key, although another client had inserted the rows and none of them matched.
+- A killed node looks like a cut-off one. So during each failover, every such statement becomes a commit to all nodes, also if it changes no row.
+- A record has no end. It stays in each replica, no erasure removes its values, and each later query of `system.conflicts` reads the table's whole commit index for it.
+- A silent node with a fast clock still hides the miss. Without the comparison of timestamps, each insert within 10 s of a restart would be a conflict.
+
+A usable version needs a task that resolves each record once the silent nodes have answered: it repeats the `WHERE` on their rows, commits an `Operation::Skip` for each match, and removes the record.
+That must store the statement with its role and parameters, and was not built.
+
 **Further conditions and computed values.** An independent, model-run test found that a key with a condition on another column left no conflict, and that `lost_values` lacked a value
 from `VALUES` or `CASE`. While a node does not answer, a scan whose condition names its keys now also looks those up, and a statement by key runs its query once more for the missing keys.
 The condition on the other column cannot be evaluated, so such a write is listed even if the row would not have matched. Tests: `test_skipped_update_lists_its_value`, `writes/test_skipped_writes.py`.

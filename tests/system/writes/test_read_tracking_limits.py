@@ -122,6 +122,24 @@ def test_lost_update_of_a_returned_value_is_listed_after_other_statements(
     assert fetch_lost_values(editor) == LOST_UPDATE
 
 
+@pytest.mark.xfail_cases(
+    "over_limit",
+    strict=True,
+    raises=AssertionError,
+    reason="the queries of the table are forgotten",
+)
+@pytest.mark.parametrize("row_count", [20_000, 1000], ids=["over_limit", "control"])
+def test_lost_update_is_listed_after_writes_of_many_rows(start_cluster, row_count):
+    editor, other = connect_two_clients(start_cluster, SETUP)
+    run_lookups(editor, [1])
+    editor.execute(f"INSERT INTO stock (id) SELECT 6000 + generate_series(1, {row_count})")
+    editor.execute("UPDATE stock SET quantity = 1 WHERE id > 6000")
+    run_lookups(editor, [2])
+    run_other_statement(editor, other, OTHER_WRITE)
+    editor.execute(OVERWRITE)
+    assert fetch_lost_values(editor) == LOST_UPDATE
+
+
 @pytest.mark.parametrize("reload", RELOADS.values(), ids=RELOADS)
 @pytest.mark.parametrize("clause", ["", "DISTRIBUTED REPLICATED"], ids=["hash", "replicated"])
 def test_returned_value_counts_for_the_row_of_a_reloaded_table(start_cluster, clause, reload):
