@@ -1,8 +1,9 @@
 """Coordinators that order the joins of a query differently use the same partial aggregates."""
 
 from support.cluster import fetch_rows, fetch_value, wait_until
+from support.compaction import wait_for_compaction
 from support.connections import connect_with_token
-from support.large_views import count_scanned_rows, wait_until_blocks_are_merged
+from support.large_views import count_scanned_rows
 
 NODE_COUNT, SALE_COUNT, STORE_COUNT = 6, 1_200_000, 9
 QUERY = """SELECT st.region, sum(s.quantity * i.price)
@@ -24,7 +25,7 @@ def test_first_query_of_a_coordinator_with_another_join_order_builds_nothing(sta
         ),
         "VACUUM",
     )
-    wait_until_blocks_are_merged(cluster)
+    wait_for_compaction(cluster)
     connections = {}
     for index in range(NODE_COUNT):
         connection = connect_with_token(cluster, index)
