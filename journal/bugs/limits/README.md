@@ -17,6 +17,7 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [Resident memory that no query held](idle-resident-memory.md)
 - [The join order of a few coordinators built a second view on all nodes](join-order-of-a-few-coordinators-built-a-second-view.md)
 - [A join repeated the long values of a small table for a whole vector](join-repeated-long-values.md)
+- [After a crash, each join made all owners scan the dimension](joins-after-a-crash-each-scanned-the-dimension.md)
 - [A `CUBE` of 12 keys took a node past twice its memory limit](large-cube.md)
 - [A long history after an expiry exceeds the memory limit](long-history-after-expiry.md)
 - [Eight lateral joins failed with 54001](many-lateral-joins.md)

@@ -48,6 +48,8 @@ pub(super) struct DimensionIndex {
     /// Whether the partitions of this node share each of `encodings`.
     is_shared: Vec<bool>,
     _reservation: MemoryReservation,
+    /// That of `keys`, if other queries share them.
+    _key_reservation: Option<Arc<MemoryReservation>>,
 }
 
 /// The result of a lookup for consecutive entries.
@@ -62,7 +64,7 @@ pub(super) struct MatchedEntries {
 pub(super) type DimensionRows = (Keys, Vec<IntegerVector>);
 
 impl DimensionIndex {
-    /// Evaluates the filters and outputs of `dimension` on `snapshot`, and indexes the result.
+    /// Evaluates the filters and outputs of `dimension` on `snapshot`, and indexes the result. `pool` is that of the node.
     pub async fn scan_dimension(
         dimension: &Dimension,
         snapshot: TableSnapshot,
@@ -72,7 +74,10 @@ impl DimensionIndex {
         let (scans, [keys, outputs]) = compile_dimension(dimension, snapshot, pool)?;
         let cached = match has_many_qualifying_rows(&scans)? {
             true => {
-                Some(PrimaryKeyIndex::load_index(table, &scans[0].segment_group.segments, pool)?)
+                let index =
+                    PrimaryKeyIndex::load_index(table, &scans[0].segment_group.segments, pool)?;
+                let reservation = index.share_reservation(pool)?;
+                Some((index, reservation))
             }
             false => None,
         };
@@ -114,8 +119,9 @@ impl DimensionIndex {
         scatter_values(&mut rows, &positions, &positions, |_, _| next_rows.next().unwrap_or(0));
         let qualifying =
             (positions.len() < rows.len()).then(|| pack_bits(&rows, |row| row != NO_POSITION));
-        let index = Self::add_columns(index, index_reservation, &column_pieces, &rows, encodings)?;
-        Ok(Self { qualifying, ..index })
+        let index =
+            Self::add_columns(index, reservation.new_empty(), &column_pieces, &rows, encodings)?;
+        Ok(Self { qualifying, _key_reservation: Some(index_reservation), ..index })
     }
 
     /// Indexes `pieces`.
@@ -143,7 +149,7 @@ impl DimensionIndex {
         Ok(Self { row_ranges, ..index })
     }
 
-    /// `reservation` is that of `keys`, and `rows` has the row at each of its positions. Each of
+    /// `reservation` grows by the outputs, and `rows` has the row at each position of `keys`. Each of
     /// `pieces` has consecutive rows of each output.
     fn add_columns(
         keys: Arc<KeyIndex>,
@@ -169,6 +175,7 @@ impl DimensionIndex {
             encodings,
             is_shared,
             _reservation: reservation,
+            _key_reservation: None,
         })
     }
 

@@ -152,9 +152,9 @@ pub(super) struct OwnKeys {
 
 impl OwnKeys {
     pub async fn index_keys(scan: &SegmentScan, pool: &Arc<dyn MemoryPool>) -> SqlResult<Self> {
-        let (keys, reservation) =
+        let keys =
             PrimaryKeyIndex::load_index(&scan.program.table, &scan.segment_group.segments, pool)?;
-        Ok(Self { keys, _reservation: reservation })
+        Ok(Self { _reservation: keys.reserve_index(pool)?, keys })
     }
 
     /// Sets the table of the lookup in each of `scans`, from the key sets of all partitions.

@@ -5,11 +5,12 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::buffer::ScalarBuffer;
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rumordb_kernels::NO_POSITION;
 use rumordb_segment::{Cacheable, Segment, VECTOR_SIZE};
 use rumordb_types::{SqlResult, TableSchema};
@@ -19,6 +20,7 @@ use super::keys::Keys;
 use crate::resources::reserve_memory;
 use crate::specification::Dimension;
 
+const PURPOSE: &str = "index of a primary key";
 const ROWS_PER_READ: usize = 16 * VECTOR_SIZE;
 
 /// The memory that building the index needs for each hash and each check word.
@@ -32,6 +34,8 @@ pub(super) struct PrimaryKeyIndex {
     pub index: Arc<KeyIndex>,
     /// By segment id.
     positions: HashMap<u64, ScalarBuffer<u32>>,
+    /// The result of [`Self::share_reservation`], while it is in use.
+    reservation: Arc<Mutex<Weak<MemoryReservation>>>,
 }
 
 impl Cacheable for PrimaryKeyIndex {
@@ -47,8 +51,7 @@ impl PrimaryKeyIndex {
         table: &TableSchema,
         segments: &[Arc<Segment>],
         pool: &Arc<dyn MemoryPool>,
-    ) -> SqlResult<(Self, MemoryReservation)> {
-        const PURPOSE: &str = "index of a primary key";
+    ) -> SqlResult<Self> {
         let column = table.columns[table.primary_key[0]].id;
         let dimension = Dimension::new(Arc::new(table.clone()));
         let row_count: usize = segments.iter().map(|segment| segment.get_row_count()).sum();
@@ -69,8 +72,24 @@ impl PrimaryKeyIndex {
         let mut index =
             Arc::unwrap_or_clone(segments[0].load_index(column, is_current, build_index)?);
         index.positions.extend(later_positions.into_inner());
-        let reservation = reserve_memory(pool, PURPOSE, index.get_byte_count())?;
-        Ok((index, reservation))
+        Ok(index)
+    }
+
+    /// Reserves the memory of the index for one user, because the page cache may evict it during its use.
+    pub fn reserve_index(&self, pool: &Arc<dyn MemoryPool>) -> SqlResult<MemoryReservation> {
+        reserve_memory(pool, PURPOSE, self.get_byte_count())
+    }
+
+    /// Does the same once for all concurrent users, in the `node_pool` that they share.
+    pub fn share_reservation(
+        &self,
+        node_pool: &Arc<dyn MemoryPool>,
+    ) -> SqlResult<Arc<MemoryReservation>> {
+        let mut shared = self.reservation.lock();
+        let reservation =
+            shared.upgrade().map_or_else(|| self.reserve_index(node_pool).map(Arc::new), Ok)?;
+        *shared = Arc::downgrade(&reservation);
+        Ok(reservation)
     }
 
     pub fn get_positions(&self, segment: &Segment) -> &[u32] {
@@ -85,7 +104,8 @@ impl PrimaryKeyIndex {
             end += row_count;
             (segment.get_id(), positions.slice(end - row_count, row_count))
         };
-        Ok(Self { positions: segments.iter().map(slice_positions).collect(), index: index.into() })
+        let positions = segments.iter().map(slice_positions).collect();
+        Ok(Self { index: index.into(), positions, reservation: Arc::default() })
     }
 
     /// Returns the positions for those of `segments` that this index lacks. Returns `None` if they

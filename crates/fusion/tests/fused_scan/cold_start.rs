@@ -27,9 +27,21 @@ async fn start_fixture() -> Fixture {
     fixture
 }
 
+/// Starts one node with few sales and as many items as the other has sales.
+async fn start_with_large_dimension() -> Fixture {
+    let mut tables = generate_tables(3000);
+    tables.truncate(3);
+    let item = tables[1].rows[0].clone();
+    let build_item = |rank| [&[build_item_id(rank)], &item[1..]].concat();
+    tables[1].rows = (0..SALE_COUNT).map(build_item).collect();
+    let fixture = Fixture::start(1, tables, 1 << 30).await;
+    fixture.enable_dimension_cache();
+    fixture
+}
+
 /// Returns how many of several concurrent queries call an owner that does not answer for ten seconds.
-async fn count_calling_queries(fails_first_call: bool) -> usize {
-    let (fixture, queries) = (start_fixture().await, Arc::new(Mutex::new(HashSet::new())));
+async fn count_calling_queries(fixture: Fixture, fails_first_call: bool) -> usize {
+    let queries = Arc::new(Mutex::new(HashSet::new()));
     let calling_queries = Arc::clone(&queries);
     let record_call = move |_, request: Bytes| {
         let header =
@@ -64,12 +76,22 @@ async fn count_calling_queries(fails_first_call: bool) -> usize {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn queries_wait_for_a_slow_build_of_blocks() {
-    assert_eq!(count_calling_queries(false).await, 1);
+    assert_eq!(count_calling_queries(start_fixture().await, false).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_with_few_keys_wait_for_the_first_scan_of_a_large_dimension() {
+    assert_eq!(count_calling_queries(start_with_large_dimension().await, false).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_with_few_keys_use_the_ordinary_lookup_of_a_large_dimension_in_turn() {
+    assert!(count_calling_queries(start_with_large_dimension().await, true).await <= 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_failed_build_one_query_builds_and_one_uses_the_ordinary_lookup() {
-    assert!(count_calling_queries(true).await <= 3);
+    assert!(count_calling_queries(start_fixture().await, true).await <= 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -35,7 +35,7 @@ use crate::specification::{DimensionSource, Lookup, LookupMethod, ScanSpecificat
 const MAX_SMALL_KEY_COUNT: usize = 262_144;
 /// It builds a larger block only if it selects a row for each so many keys.
 const MAX_KEYS_PER_SELECTED_ROW: usize = 8;
-/// The missing blocks of a task are *large* if they have more keys together.
+/// The missing blocks of a task are *large* if they have more keys together, or make each owner scan more rows.
 const MAX_TEMPORARY_KEY_COUNT: usize = 32_768;
 /// A selective scan reads up to this many keys from their owners, instead of from blocks, unless
 /// such scans are frequent.
@@ -44,7 +44,7 @@ const MAX_READ_KEY_COUNT: usize = 64;
 const BUILD_MEMORY_DIVISOR: usize = 4;
 /// How long a query waits while the build of another makes no progress. Admission control may have paused that.
 const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
-/// If the blocks fail for more keys, one task at a time uses the ordinary lookup.
+/// If the blocks fail for more keys or such rows, one task at a time uses the ordinary lookup.
 const MAX_CONCURRENT_FALLBACK_KEY_COUNT: usize = 1 << 18;
 /// The others try the blocks again at this interval, for at most the second duration. So long they also wait for a build.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -95,6 +95,8 @@ struct LookupPlan<'a> {
     new_columns: Vec<KeyColumn>,
     /// Whether any block had the columns of the lookup.
     has_sources: bool,
+    /// The result of [`CacheReader::count_owner_rows`], if there are `new_columns`.
+    owner_row_count: usize,
 }
 
 /// The blocks that a query has built. Their values are those at its cut or at one of the label.
@@ -114,7 +116,8 @@ impl CachedLookup {
 impl LookupPlan<'_> {
     fn is_large(&self) -> bool {
         let key_counts = self.new_columns.iter().map(KeyColumn::estimate_key_count);
-        !self.lookup.is_selective && key_counts.sum::<usize>() > MAX_TEMPORARY_KEY_COUNT
+        !self.lookup.is_selective
+            && self.owner_row_count.max(key_counts.sum()) > MAX_TEMPORARY_KEY_COUNT
     }
 
     /// Drops the blocks of other segments than those of `scans`. A refresh has to copy each changed block
@@ -275,10 +278,30 @@ impl CacheReader {
     /// Returns whether the ordinary lookup for `segment_group` must wait for those of other tasks.
     fn has_costly_fallback(&self, segment_group: &[Arc<SegmentScan>]) -> bool {
         let lookups = self.lookups.iter().filter(|one| one.lookup.method == LookupMethod::SendKeys);
-        let key_counts = (lookups.cartesian_product(segment_group))
-            .filter(|(lookup, scan)| !scan.has_lookup_table(lookup.index))
-            .filter_map(|(lookup, scan)| Some(lookup.find_key_column(scan)?.estimate_key_count()));
-        self.reads_all_rows && key_counts.sum::<usize>() > MAX_CONCURRENT_FALLBACK_KEY_COUNT
+        let estimate_cost = |lookup: &CachedLookup| {
+            let scans = segment_group.iter().filter(|scan| !scan.has_lookup_table(lookup.index));
+            let columns = scans.filter_map(|scan| lookup.find_key_column(scan));
+            match columns.map(|column| column.estimate_key_count()).sum() {
+                0 => 0,
+                key_count => {
+                    self.count_owner_rows(lookup, &lookup.dimension.copy_contents()).max(key_count)
+                }
+            }
+        };
+        self.reads_all_rows
+            && lookups.map(estimate_cost).sum::<usize>() > MAX_CONCURRENT_FALLBACK_KEY_COUNT
+    }
+
+    /// Returns the rows of one partition of the dimension of `lookup`, if no block of `contents` has its columns.
+    /// However few keys the task has, each owner then scans those rows, and keeps them until the query ends.
+    fn count_owner_rows(&self, lookup: &CachedLookup, contents: &Contents) -> usize {
+        if lookup.is_selective || contents.has_any_block(&lookup.columns) {
+            return 0;
+        }
+        let storage = self.caller.executor.get_replication().get_storage();
+        let partition = self.environment.choose_local_partition();
+        let segments = storage.list_scanned_segments(partition, &lookup.lookup.dimension.table);
+        segments.iter().flatten().map(|segment| segment.get_row_count()).sum()
     }
 
     /// Returns once the blocks have served `segment_group` after all, or the task may use the ordinary lookup.
@@ -519,7 +542,9 @@ impl CacheReader {
             }
             scans.push((scan, column));
         }
-        Ok(LookupPlan { lookup, contents, scans, new_columns, has_sources })
+        let owner_row_count =
+            if new_columns.is_empty() { 0 } else { self.count_owner_rows(lookup, &contents) };
+        Ok(LookupPlan { lookup, contents, scans, new_columns, has_sources, owner_row_count })
     }
 
     /// Returns the label of the blocks of `plan`, unless they are all at the query's cut.

@@ -195,6 +195,8 @@ fn insert_blocks(
             restored.dimension.insert_blocks(&[(id, block)], &response.cut.vector);
             restored.dimension.record_uses(is_used.then_some(id).into_iter());
             cache.evict_blocks();
+            // A query with few keys needs only one block of the dimension.
+            cache.build_progress.notify_waiters();
             block_count += 1;
         }
     }

@@ -70,7 +70,7 @@ pub(super) struct DimensionCache {
     pub build_failure_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// Held by the task that sends many keys to their owners because the blocks have failed it.
     pub fallback_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Notified after each successful build of a query, and after each of its waves.
+    /// Notified after each successful build of a query, after each of its waves, and after each restored block.
     pub build_progress: tokio::sync::Notify,
 }
 
