@@ -14,6 +14,7 @@ from support.network_faults import drop_packets
 from support.node_states import wait_for_down_nodes
 
 ATTEMPT_COUNT = 12
+LEASE_SECONDS = 10
 COPY = [
     "CREATE TABLE sales (id int PRIMARY KEY, quantity int)",
     "BEGIN; ALTER TABLE sales ALTER quantity SET NOT NULL",
@@ -63,11 +64,11 @@ def test_inserts_during_the_outage_of_a_copying_node_stay(start_cluster, constra
 
 
 @contextmanager
-def start_unsent_commit(cluster, migrator, pool, statements):
+def start_unsent_commit(cluster, migrator, pool, statements, comment_size=200_000):
     """Only small packets leave n0, so it passes all checks of `statements`, but no node receives their commit."""
     for statement in statements:
         migrator.execute(statement)
-    migrator.execute(f"COMMENT ON TABLE sales IS '{os.urandom(100_000).hex()}'")
+    migrator.execute(f"COMMENT ON TABLE sales IS '{os.urandom(comment_size // 2).hex()}'")
     condition = f"ip saddr {cluster.nodes[0]['address']} tcp sport != 5433 ip length > 8000"
     with drop_packets(condition):
         commit = pool.submit(capture_error, migrator, "COMMIT")
@@ -171,3 +172,19 @@ def test_equal_table_during_the_pause_of_an_unsent_first_load_keeps_its_rows(sta
     publish_writes(loader, writer)
     assert fetch_rows(writer, "SELECT id FROM sales LIMIT 2") == [(-1,)]
     assert error.sqlstate in {"40003", "40001"}
+
+
+def test_copy_that_takes_longer_than_its_lease_commits(start_cluster):
+    """The commit is in the bulk lane, which waits longer for a mirror. A stall of any node can fail an attempt."""
+    cluster, migrator, _, _ = start_clients(start_cluster)
+
+    def try_slow_copy():
+        statements = ["DROP TABLE IF EXISTS sales", *COPY]
+        wait_for_down_nodes(migrator, 0)
+        with ThreadPoolExecutor() as pool:
+            with start_unsent_commit(cluster, migrator, pool, statements, 1_200_000) as commit:
+                time.sleep(LEASE_SECONDS)
+            return commit.result() is None
+
+    assert any(try_slow_copy() for _ in range(4))
+    assert fetch_alteration_state(migrator)[0] == "NO"

@@ -7,7 +7,9 @@ import time
 import pytest
 from support.cluster import fetch_rows, fetch_value, wait_until
 from support.connections import connect_session
+from support.lost_nodes import remove_dead_nodes
 from support.metrics import fetch_metrics
+from support.network_faults import partition_cluster
 
 SETUP = [
     "CREATE TABLE events (id int PRIMARY KEY, day date NOT NULL, data text)",
@@ -107,3 +109,23 @@ def test_full_disk_forces_a_purge_without_a_stopped_node_and_lists_that(
     wait_for_discard(connection)
     connection.execute("DELETE FROM system.conflicts WHERE kind = 'forced_purge'")
     assert fetch_rows(connection, SELECT_CONFLICTS) == []
+
+
+@pytest.mark.xfail_cases(
+    "dead_node", strict=False, raises=AssertionError, reason="the purge has erased the expired keys"
+)
+@pytest.mark.parametrize("is_removed", [True, False], ids=["dead_node", "control"])
+def test_insert_that_has_lost_to_an_expired_row_has_no_effect(start_cluster, is_removed):
+    cluster = start_cluster(node_count=6, memory_mib=256)
+    cluster.run_statements(SETUP[0], SETUP[1].replace("50000", "20"))
+    connection, writer = connect_session(cluster), connect_session(cluster, 5)
+    partition_cluster(cluster, [5], writer, connection)
+    rows = ", ".join(f"({row_id}, current_date)" for row_id in range(1, 21))
+    writer.execute(f"INSERT INTO events VALUES {rows}, (0, current_date) ON CONFLICT DO NOTHING")
+    expire_events(connection)
+    if is_removed:
+        assert remove_dead_nodes(cluster, 0, [5]).returncode == 0
+        connection.execute("VACUUM")
+    cluster.heal_partition()
+    row_ids = wait_until(lambda: fetch_rows(connection, "SELECT id FROM events"), 90)
+    assert row_ids == [(0,)]

@@ -341,6 +341,18 @@ def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, stateme
     assert wait_until(fetch_row_count, 90, "a cut includes the table") == [LARGE_ROW_COUNT]
 
 
+@pytest.mark.xfail(
+    strict=False, raises=psycopg.OperationalError, reason="VACUUM FULL has discarded the rows"
+)
+def test_large_write_of_a_dead_node_that_returns_after_its_sweep_is_readable(start_cluster):
+    cluster, observer = commit_at_a_dead_node(start_cluster)
+    observer.execute("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    observer.execute("VACUUM FULL items")
+    cluster.heal_partition()
+    wait_until(lambda: fetch_value(observer, "SELECT to_regclass('sales') IS NOT NULL"), 90)
+    assert count_visible_rows(observer, "sales") == LARGE_ROW_COUNT
+
+
 def test_vacuum_names_the_staged_rows_of_a_dead_node_until_it_discards_them(start_cluster):
     _, observer = commit_at_a_dead_node(start_cluster)
     observer.execute("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
