@@ -10,4 +10,9 @@
 
 **What remains.** `DROP TABLE IF EXISTS` of an absent table commits nothing, so only the connection knows that its `CREATE TABLE` starts a reload. Two such scripts must count once, and two first runs without the drop must keep the rows of both, because two intended appends send the same bytes. So the memory cannot be removed without doubling reloads, and a reload still lists the rows of a `CREATE TABLE IF NOT EXISTS` that its node has not received. The order in which the script's drop follows that insert explains the result.
 
+**An attempt.** A build in which such a `CREATE TABLE` keeps the shared generation passed both `test_setup_script_keeps_*` tests of `catalog/test_concurrent_creations.py`, which are expected failures.
+It doubled the rows in `test_reload_script_across_a_partition_counts_once`, `test_reload_script_on_both_sides_of_a_partition_counts_once` and `test_simultaneous_reloads_leave_the_rows_of_one`.
+The script's node must choose its generation before it can know whether the other side runs the same script or appends. Either choice is wrong in one case, unless a table [reads two generations](staged-first-load-replaces-rows.md).
+Listed rows were preferred to a doubled total.
+
 **Test.** `test_appends_behind_pgbouncer_survive_an_earlier_drop` in `tests/system/tools/test_shared_connections.py`.

@@ -36,3 +36,4 @@ It must accept writes in both, so in the first either those or the acknowledged 
 **Cost.** A copy can fail with `40003`, where it used to succeed and could lose writes. Its remote copy starts one round trip within the region later. Peer protocol 9 has two more messages.
 
 **Tests.** `catalog/test_hung_disk_during_copy.py`, the tests of unsent commits in `catalog/test_crash_during_copy.py`, and `fenced_commits.rs` of the simulator.
+`test_copy_that_takes_longer_than_its_lease_commits` fails without the periodic renewal. The simulator's random runs also passed once with a fence on every seventh commit, a fifth of which were refused.

@@ -20,6 +20,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [An expiry with a new bound and an old cut](expiry-at-an-old-cut.md)
 - [A failed transaction kept dropped rows on disk](failed-transaction-keeps-rows.md)
 - [A forced purge loses the rows that a cut-off node has published by a rename (partly fixed)](forced-purge-beside-a-rename.md)
+- [An insert that has lost to an expired row takes effect after a forced purge (open)](lost-insert-after-a-forced-purge.md)
 - [One full disk stops all expiry](full-disk-stops-expiry.md)
 - [One hung disk blocked `wait_until_visible` at every node](hung-disk-blocks-visibility-wait.md)
 - [One hung disk stalled queries for 120 s](hung-disk-stalls-reads.md)

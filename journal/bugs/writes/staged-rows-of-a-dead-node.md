@@ -10,6 +10,14 @@
 
 **What failed.** The first version marked the sweep as optional, which only another caller honors. Its test passed anyway, because swept rows stay readable for a minute. It now counts the stored rows.
 
-**What remains.** A node that returns after that still adopts an empty generation. Keeping the rows for good would break the time bound of an erasure. Ignoring the adoption would need a replay that depends on a later sweep.
+**What remains.** A node that returns after that adopts a generation whose rows are gone. Queries of the table fail with `58R01` until a `TRUNCATE` or a `DROP TABLE`.
+
+**Why the rows cannot be kept.** The members get the same messages whether or not the dead node has committed. If it has not, the rows may hold deleted values, which an erasure must remove in bounded time, and they can fill a disk.
+So the members discard them in both cases, and the dead node has replicas of only some partitions. That leaves an error, a partial answer, or undoing the commit.
+
+**An attempt to undo it.** The replay of the catalog ignored all entries of a commit that adopts a generation which a concurrent sweep names. The replicas converged, and no query failed with `58R01`.
+But the acknowledged table did not exist, and a later insert of the dead node into it was in no table and no conflict, because a staged generation lists none. The error was preferred to that silent loss.
+A complete version would have to list the commit and all that depend on it, as a seal does, but for a commit whose origin continues.
 
 **Test.** `test_large_write_of_a_returned_dead_node_has_its_rows` in `tests/system/writes/test_staged_rows.py`. `test_vacuum_names_the_staged_rows_of_a_dead_node_until_it_discards_them` covers the warning.
+`test_large_write_of_a_dead_node_that_returns_after_its_sweep_is_readable` is an expected failure.
