@@ -155,6 +155,12 @@ impl Catalog {
         let mut tables = &collect_tables(entries, |entry| entry.get_definition().is_some())
             & &collect_tables(entries, |entry| entry.is_drop() && !drops_committed_table(entry));
         tables.retain(|table| !kept_tables.contains(table));
+        // A store's value would reach the column that a later copy has under the former name of its own.
+        let copies = collect_tables(entries, |entry| entry.get_inherited_privilege_id().is_some());
+        let renamed = collect_tables(entries, |entry| {
+            matches!(entry, Entry::AlterTable { alteration: Alteration::RenameColumn(..), .. })
+        });
+        tables.retain(|&id| !copies.contains(&id) || !renamed.contains(&id) || self.is_view(id));
         // The id of a replaced view stays in use, so its name must stay claimed.
         for id in entries.iter().filter_map(Entry::get_inherited_privilege_id) {
             tables.remove(&id);

@@ -1,6 +1,6 @@
 //! The two connections of a store to its gateway: one forwards the outbox, and one feeds the local copy.
 //!
-//! Each connection to a gateway forwards all entries that are not known to be replicated, and the gateway
+//! Each connection to a gateway forwards all entries that the outbox has not released, and the gateway
 //! omits those that have a receipt. Its commits depend on a cut that holds the earlier entries. So the store
 //! keeps no state about a gateway, and can use any that can read this cut.
 
@@ -64,7 +64,9 @@ impl Store {
         address: &str,
         replication_timeout: &mut Duration,
     ) -> SqlResult<Infallible> {
-        let (mut sent_sequence, mut predecessor_cut) = self.get_replicated_position();
+        // A cluster that was restored from a backup can lack replicated entries that the outbox still has.
+        let mut sent_sequence = self.outbox.get_released_sequence();
+        let (_, mut predecessor_cut) = self.get_replicated_position();
         let mut predecessor_boot_id = self.outbox.find_released_boot_id(sent_sequence);
         let mut copy_cut = self.get_copy_cut();
         let (mut applied, mut progress_time) = ((0, 0), Instant::now());

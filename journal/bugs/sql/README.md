@@ -90,3 +90,4 @@ These entries cover wrong or refused query results.
 - [An imported range check refused every increment](imported-range-check.md)
 - [After a split of the partitions, a panic ended the maintenance of partial aggregates](maintenance-of-partial-aggregates-panicked.md)
 - [An anti join failed if its select list had a null test of the padded table](anti-join-with-a-selected-null-test.md)
+- [A date plus an untyped number added seconds](untyped-number-added-as-seconds.md)

@@ -65,3 +65,4 @@ These entries cover tills, the outbox, gateways, publications and local copies.
 - [The second copy of a sale restored its deleted row](second-copy-restores-a-deleted-row.md)
 - [A connected store kept a local copy with a damaged page](damaged-page-of-the-local-copy.md)
 - [A restore into the same cluster listed no gap](gap-after-a-restore-in-place.md)
+- [A restored cluster listed a gap for sales that their store still had](gap-names-retained-sales.md)

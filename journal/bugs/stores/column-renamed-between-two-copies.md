@@ -10,6 +10,9 @@
 
 **What stays.** Copies of one transaction and concurrent copies have no order, so a rename in one of them still has no match. A guess could send values to the wrong column.
 
+**A second bug.** A commit omitted a copy that its transaction had replaced by another, and with it the rename. If a new column had taken the name, a pending value went to that column. The commit now keeps
+such a copy if it has a renamed column, so the store's transaction is rejected with `42703`. That costs a few catalog entries.
+
 **Wrong test.** The expected failure narrowed a `bigint`, which is refused, so it never reached the second copy. It now uses `SET NOT NULL`, and fails without the fix.
 
-**Test.** `test_filter_follows_a_column_that_is_renamed_between_two_copies`.
+**Tests.** `test_filter_follows_a_column_that_is_renamed_between_two_copies`, and the cases between copies in `stores/test_table_copies_and_erasure.py`.

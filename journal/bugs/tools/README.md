@@ -77,3 +77,4 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [A large conflict stopped a restore, and restored conflicts outlive their rows](restored-conflicts-have-no-row.md)
 - [An undecodable Parquet page stopped a load after it had committed rows](undecodable-parquet-page.md)
 - [`rumordb load` read the JSON object `{}` as an empty array](json-object-loaded-as-an-array.md)
+- [`rumordb load` removed U+FEFF from the first value of each CSV block](load-strips-a-mark-from-values.md)

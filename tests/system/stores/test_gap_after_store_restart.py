@@ -21,7 +21,7 @@ def test_gap_omits_the_restored_transactions(start_cluster, add_store, tmp_path,
         store.kill()
         till = store.start()
     forward_sale(3)
-    store.wait_for_copy_updates(2)
+    store.wait_until_released(3)
     cluster.kill_nodes()
     restored = start_cluster(node_count=1)
     restore_backup(restored, tmp_path / "backup")

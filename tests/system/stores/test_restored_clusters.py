@@ -268,7 +268,7 @@ def test_restored_cluster_lists_the_sales_that_it_lacks(
     till = store.connect()
     for sale_id in (2, 3):
         till.execute(f"INSERT INTO sales VALUES ({sale_id}, 17, 100)")
-    store.wait_until_forwarded()
+    store.wait_until_released(3)
     cluster.kill_nodes()
     till.execute("INSERT INTO sales VALUES (4, 17, 100)")
     if keeps_keys:
@@ -294,7 +294,7 @@ def test_restore_into_the_same_cluster_lists_the_discarded_sales(
     write_backup(cluster, tmp_path / "backup")
     if has_gap:
         insert_sales(till, [2])
-        store.wait_until_forwarded()
+        store.wait_until_released(2)
     store.set_links()
     insert_sales(till, [3])
     cluster.run_statements(
@@ -309,3 +309,25 @@ def test_restore_into_the_same_cluster_lists_the_discarded_sales(
     assert list_sale_ids(office) == [1, 3]
     query = "SELECT error_code, left(reason, 19) FROM system.store_rejections"
     assert fetch_rows(office, query) == [("58R01", "transactions 2 to 2")] * has_gap
+
+
+def test_running_store_resends_the_replicated_sales_that_it_still_has(
+    start_cluster, add_store, tmp_path
+):
+    cluster, store, _, till = start_shop(start_cluster, add_store)
+    insert_sales(till, [1])
+    store.wait_until_released(1)
+    write_backup(cluster, tmp_path / "backup")
+    # A broken filter stops the updates of the local copy, so the outbox releases nothing.
+    cluster.run_statements("ALTER TABLE payments DROP store_id")
+    wait_for_rows(till, "SELECT error IS NOT NULL FROM system.outbox", [(True,)])
+    insert_sales(till, [2])
+    store.wait_until_forwarded()
+    cluster.kill_nodes()
+    restored = start_cluster(1)
+    restore_backup(restored, tmp_path / "backup")
+    store.set_gateways(restored)
+    office = restored.connect()
+    wait_until_complete(office)
+    assert list_sale_ids(office) == [1, 2]
+    assert fetch_rows(office, "TABLE system.store_rejections") == []

@@ -56,8 +56,8 @@ def test_value_follows_its_renamed_column(start_cluster, add_store, alterations)
 
 @pytest.mark.parametrize(
     "alterations",
-    [["DROP amount", ADD, COPY]],
-    ids=["dropped"],
+    [["DROP amount", ADD, COPY], ["; ALTER TABLE sales ".join([COPY, RENAME, ADD, SECOND_COPY])]],
+    ids=["dropped", "renamed_between_copies_of_one_transaction"],
 )
 def test_column_without_a_match_rejects_the_transaction(start_cluster, add_store, alterations):
     office, _ = forward_sale_after_ddl(start_cluster, add_store, alterations)
@@ -65,6 +65,27 @@ def test_column_without_a_match_rejects_the_transaction(start_cluster, add_store
     [(error_code, is_applied, reason, statements)] = fetch_rows(office, REJECTIONS)
     assert (error_code, is_applied) == ("42703", False)
     assert "no certain match" in reason and "'250'" in statements
+
+
+@pytest.mark.parametrize("row_count", [3, 700_000], ids=["small", "staged"])
+def test_transaction_with_a_rename_between_two_copies_keeps_its_rows(start_cluster, row_count):
+    cluster = start_cluster(1)
+    cluster.run_statements(
+        "CREATE TABLE sales (sale_id int PRIMARY KEY, amount int, note text)",
+        f"""INSERT INTO sales SELECT id, 1, md5(id::text) || md5((-id)::text) || md5((id / 7.0)::float8::text)
+            || md5((id + 1)::text) FROM generate_series(1, {row_count}) AS id""",
+    )
+    office = cluster.connect()
+    office.execute(
+        f"""ALTER TABLE sales {COPY}; ALTER TABLE sales {RENAME}; INSERT INTO sales VALUES (0, 1);
+        ALTER TABLE sales {ADD}; CREATE VIEW amounts AS SELECT amount_cents, amount FROM sales;
+        ALTER TABLE sales {SECOND_COPY}"""
+    )
+    cluster.restart_nodes(0)
+    office = cluster.connect()
+    query = "SELECT sum(amount_cents), count(amount) FROM amounts"
+    wait_for_rows(office, query, [(row_count + 1, 0)])
+    assert fetch_rows(office, "SELECT kind FROM system.conflicts") == []
 
 
 def test_insert_applies_after_its_table_gets_a_primary_key(start_cluster, add_store):

@@ -190,6 +190,15 @@ class Store:
             query = "SELECT pending_count, gateway IS NOT NULL FROM system.outbox"
             wait_for_rows(till, query, [(0, True)], timeout_seconds)
 
+    def wait_until_released(self, sequence):
+        """Wait until the outbox has no file with an entry up to `sequence`."""
+
+        def is_released():
+            paths = self.data_directory.glob("outbox/0*")
+            return all(int(path.name[:20]) > sequence for path in paths)
+
+        wait_until(is_released, TIMEOUT_SECONDS, f"the outbox has released entry {sequence}")
+
     def wait_for_copy_updates(self, update_count=3, timeout_seconds=60):
         """Wait until copy_updated_at has changed `update_count` times."""
         deadline, last_time = time.monotonic() + timeout_seconds, self.get_status()[2]

@@ -97,16 +97,14 @@ pub struct RecordReader<'a> {
 impl<'a> RecordReader<'a> {
     pub fn new(text: &'a [u8], dialect: Dialect) -> Self {
         let escape = (dialect.escape == Some(Escape::Backslash)).then_some(b'\\');
-        Self {
-            reader: ReaderBuilder::new()
-                .delimiter(dialect.delimiter)
-                .escape(escape)
-                .quoting(dialect.has_quoting())
-                .build(),
-            dialect,
-            text,
-            position: 0,
-        }
+        let mut reader = ReaderBuilder::new()
+            .delimiter(dialect.delimiter)
+            .escape(escape)
+            .quoting(dialect.has_quoting())
+            .build();
+        // The first read would strip U+FEFF as a byte-order mark, which `text` no longer has. This one consumes nothing.
+        reader.read_field(b"\n", &mut []);
+        Self { reader, dialect, text, position: 0 }
     }
 
     /// Returns the length of the text that has been read.

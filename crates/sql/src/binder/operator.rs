@@ -5,7 +5,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast,
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use rumordb_types::{ColumnType, SqlState};
+use rumordb_types::{ColumnType, SqlError, SqlState};
 
 use super::comparison::convert_comparison_operator;
 use super::display_scale::derive_arithmetic_scale;
@@ -13,8 +13,8 @@ use super::literal::{build_number_literal, evaluate_constant};
 use super::scope::Scope;
 use super::typed::{BOOLEAN, DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, build_unsupported_error, fail};
-use crate::build_arithmetic;
 use crate::functions::internal::InternalFunction;
+use crate::{build_arithmetic, wrap_error};
 
 impl Binder<'_> {
     pub(super) fn bind_unary_operator(
@@ -181,6 +181,17 @@ impl Binder<'_> {
             let context = match operator {
                 _ if !other.to_arrow().is_temporal() => other,
                 Operator::Minus => other,
+                Operator::Plus
+                    if other == SqlType::Scalar(ColumnType::Date) && may_be_day_count(&operand) =>
+                {
+                    let error = SqlError::new(
+                        SqlState(*b"42725"),
+                        "operator is not unique: date + unknown",
+                    );
+                    return Err(wrap_error(
+                        error.with_hint("Cast the operand to integer or to interval."),
+                    ));
+                }
                 Operator::Plus => INTERVAL,
                 _ => DOUBLE_PRECISION,
             };
@@ -308,6 +319,14 @@ fn parse_operator(symbol: &str) -> Option<BinaryOperator> {
         ast::Expr::BinaryOp { op, .. } => Some(op),
         _ => None,
     }
+}
+
+/// Returns whether `operand` has no type, and may be a number. As an interval, that would count seconds.
+fn may_be_day_count(operand: &Typed) -> bool {
+    let is_number = |text: &str| text.trim_ascii().parse::<f64>().is_ok_and(f64::is_finite);
+    operand.sql_type == SqlType::Unknown
+        && (matches!(operand.expression, Expr::Placeholder(_))
+            || operand.as_text_literal().is_some_and(is_number))
 }
 
 pub(super) fn fail_undefined_operator<T>(

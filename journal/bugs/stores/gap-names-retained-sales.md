@@ -1,0 +1,13 @@
+# A restored cluster listed a gap for sales that their store still had
+
+**Found by** an independent test of the operator's tools (by a model).
+
+**Symptom.** A store kept running while its cluster was restored. The gap named sales that were still in its outbox. A restart then sent them, so an operator who had entered them again had them twice.
+
+**Cause.** A connection started after the last replicated entry, but a new process after the last released one. An entry is released only once the local copy has it.
+
+**Fix.** Each connection starts after the last released entry. It still names the cut of the replicated ones, so a gateway of the same cluster finds their receipts.
+
+**Cost.** A new connection resends up to one batch for each boot with such entries. Three tests of the gap now wait for the release, and not only for the replication.
+
+**Test.** `test_running_store_resends_the_replicated_sales_that_it_still_has`.
