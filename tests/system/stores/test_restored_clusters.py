@@ -12,6 +12,7 @@ from support.loading import restore_backup, write_backup
 from support.stores import (
     insert_sales,
     list_sale_ids,
+    start_editing_shop,
     start_shop,
     wait_for_rows,
     wait_until_complete,
@@ -331,3 +332,28 @@ def test_running_store_resends_the_replicated_sales_that_it_still_has(
     wait_until_complete(office)
     assert list_sale_ids(office) == [1, 2]
     assert fetch_rows(office, "TABLE system.store_rejections") == []
+
+
+def test_increment_counts_once_after_a_restore_that_lacks_a_boot(
+    start_cluster, add_store, tmp_path
+):
+    cluster, store, _, till = start_editing_shop(start_cluster, add_store)
+    update = "UPDATE stock SET quantity = quantity - 10 WHERE item_id = 1"
+    write_backup(cluster, tmp_path / "backup")
+    store.set_links()
+    till.execute(update)
+    store.kill()
+    till = store.start()
+    # A broken filter stops the updates of the local copy, so the outbox releases nothing.
+    cluster.run_statements("ALTER TABLE payments DROP store_id")
+    store.set_links(0)
+    store.wait_until_forwarded()
+    cluster.kill_nodes()
+    restored = start_cluster(1)
+    restore_backup(restored, tmp_path / "backup")
+    store.set_gateways(restored)
+    till.execute(update)
+    store.wait_until_released(2)
+    query = "SELECT quantity FROM {}stock WHERE store_id = 17 AND item_id = 1"
+    assert fetch_rows(till, query.format("local.")) == [(80,)]
+    wait_for_rows(restored.connect(), query.format(""), [(80,)])

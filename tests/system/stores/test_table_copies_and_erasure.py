@@ -12,6 +12,9 @@ RENAME = "RENAME amount TO amount_cents"
 ADD = "ADD amount numeric(10, 2)"
 COPY = "ALTER sale_id TYPE bigint"
 SECOND_COPY = "ALTER amount_cents SET NOT NULL"
+ONE_TRANSACTION = (
+    f"{COPY}; ALTER TABLE sales {RENAME}; ALTER TABLE sales {ADD}; ALTER TABLE sales {SECOND_COPY}"
+)
 REJECTIONS = "SELECT error_code, is_applied, reason, statements FROM system.store_rejections"
 
 
@@ -56,7 +59,7 @@ def test_value_follows_its_renamed_column(start_cluster, add_store, alterations)
 
 @pytest.mark.parametrize(
     "alterations",
-    [["DROP amount", ADD, COPY], ["; ALTER TABLE sales ".join([COPY, RENAME, ADD, SECOND_COPY])]],
+    [["DROP amount", ADD, COPY], [ONE_TRANSACTION]],
     ids=["dropped", "renamed_between_copies_of_one_transaction"],
 )
 def test_column_without_a_match_rejects_the_transaction(start_cluster, add_store, alterations):
