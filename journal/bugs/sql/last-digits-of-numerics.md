@@ -28,7 +28,8 @@ Of 2,959 random queries in 30 shapes that were compared digit by digit, 12 diffe
 ## Still open
 
 - A column without a declared scale has lost its trailing zeros, and so has a value that passed through an array or a recursive query. That changes a result
-  only if those zeros reach beyond its 16th digit. No fix exists for stored values.
+  only if those zeros reach beyond its 16th digit. No fix exists for stored values: `100000` and `100000.00000000000000` have the same bytes, and PostgreSQL gives them different quotients.
+  New values would need a stored scale, and so the wider type below.
 - A result has at most 44 decimal places, and a variance of quotients can differ after 30.
 - A quotient with over 16 decimal places does not fit a plain `numeric` column (`22003`). Its 38 digits cannot hold 20 places and the 22 integer digits that
   stored tables may use. Rounding would turn a clear error into a silent loss, so the fix is a wider type in segments, keys, commits and backups. It was not built.

@@ -14,8 +14,8 @@ A store's write counts as late for the rename, so that a job which renames, copi
 
 ## Why it is open
 
-The catalog knows which removals are copies, so the search could omit them. But the copied rows are no longer late, and a later `DROP` would remove the job's sales without a conflict, which is worse.
-Making the copy's commit late instead would let a later `DELETE` list all rows of the table. Neither was built.
+A build omitted the late rows of a generation that a copy had replaced, and the test below passed. But the copied rows are no longer late. A job that renamed the table, archived it, widened a column and dropped it
+then lost a sale without a conflict, which is worse. Making the copy's commit late instead would let a later `DELETE` list all rows of the table, and was not built.
 
 ## Tests
 

@@ -14,8 +14,13 @@ Each batch reads the receipts, so that a late one has no effect.
 
 ## Why it is open
 
-Skipping the read would let late batches apply twice again. Skipping it only if it fails helps until the store reconnects, which it does after 20 s without replication. A new connection would then have to resend
-blindly, and each second copy can [restore a deleted row](two-gateways-decide-one-transaction.md). The waiting sales are safe in the outbox, so that trade was rejected. Replicated receipts would need a migration, and would send each store's receipts to all nodes.
+Skipping the read would let late batches apply twice again.
+
+A build ignored only a failure of that read on an established connection. The test below passed. But of 40 sales in one minute the gateway took 13, because the store reconnects after 20 s without replication.
+Until then it also stays at that gateway, although it may reach a healthy one. The attempt was dropped.
+
+A new connection would have to commit all unreleased entries without their receipts, at each reconnection. A [deleted row](second-copy-restores-a-deleted-row.md) would no longer return, but a table copy has its rows
+without stamps and generated keys, so a payment could [count twice](late-batch-applies-again.md). The waiting sales are safe in the outbox, so that trade was rejected. Replicated receipts would need a migration, and would send each store's receipts to all nodes.
 
 ## Tests
 
