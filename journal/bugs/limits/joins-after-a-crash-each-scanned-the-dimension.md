@@ -16,4 +16,7 @@ About 25 queries had filled the 2.4 GB of a node with "dimension rows of a looku
 
 **Tests.** `limits/test_joins_after_a_crash.py`, and the two tests of `queries_with_few_keys` in `cold_start.rs`. No test isolates the third cause.
 
-**What remains.** For a further 36 s of that run, joins took up to 5 s. The cause is not established. The nodes then restored nine views each and fetched all blocks in the background.
+**What remains.** For a further 36 s of that run, joins took up to 5 s. The query threads were mostly idle, and so was the thread of the backfill. My untested guess is that each query read the keys of its newest sales from the owners:
+a refresh builds no block while over 4,096 keys are unknown, and each step of the backfill that fails for lack of memory doubles its pause, up to a minute. No local test shows that wait.
+
+A join whose filter leaves so few rows of the dimension that each task fetches them builds no first block, so concurrent ones still each make the owners scan.

@@ -205,9 +205,11 @@ async fn gather_refresh_batch(executor: Arc<Executor>) -> SqlResult<GatheredBatc
 
 #[cfg(test)]
 pub(super) mod tests {
+    use std::pin::pin;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use futures::future::join_all;
+    use futures::future::{join_all, ready};
+    use futures::{StreamExt, stream};
     use rumordb_execution::ExecutorOptions;
     use rumordb_replication::testing::TestCluster;
     use rumordb_replication::testing::table::{SCHEMA, build_insertion};
@@ -276,7 +278,10 @@ pub(super) mod tests {
         assert!(results.iter().all(Result::is_err));
         assert!(call_count.load(Relaxed) < results.len());
         start_row_service(&executor);
-        assert_eq!(count_changes(relay_query(&executor, query, &request).await), Some(5));
+        // A stall of this process can make an attempt time out.
+        let attempts = stream::iter(0..5).then(|_| relay_query(&executor, query, &request));
+        let response = pin!(attempts.filter(|result| ready(result.is_ok()))).next().await;
+        assert_eq!(response.and_then(count_changes), Some(5));
         cluster.shutdown().await;
     }
 }

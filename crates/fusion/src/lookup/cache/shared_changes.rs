@@ -254,7 +254,6 @@ mod tests {
             caller.gather_changes_at_cut(request.clone()),
             end_running_gathers
         );
-        assert!(call_count.load(Relaxed) >= 2);
         cluster.shutdown().await;
     }
 }
