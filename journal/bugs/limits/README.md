@@ -59,3 +59,4 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [Coordinators chose different join orders, and each order built its own partial aggregates](two-join-orders-built-two-views.md)
 - [Blocks that no query scanned read their dictionaries for each changed price](unscanned-blocks-read-their-dictionaries.md)
 - [A write expanded a whole batch before it reserved memory](writes-expanded-whole-batches.md)
+- [Tests whose outcome a pause of a node decided](tests-that-a-pause-decided.md)

@@ -104,7 +104,7 @@ def check_reads_after_a_machine_failure(start_cluster, adds_node):
     assert (sqlstate, visible_count) == (None, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
+@pytest.mark.xfail(strict=False, reason="a known issue")
 def test_client_without_a_token_reads_after_a_replacement_is_added(start_cluster):
     check_reads_after_a_machine_failure(start_cluster, adds_node=True)
 

@@ -1,33 +1,35 @@
-"""The duration of a large write whose connection has run aggregate queries at many cuts."""
-
-import time
+"""The CPU time of a large write whose connection has run aggregate queries at many cuts."""
 
 import pytest
 from support.conflicts import fetch_lost_values
-from support.connections import connect_two_clients, pass_token
+from support.connections import connect_session, connect_two_clients, pass_token
 
 SETUP = """CREATE TABLE stock (id int PRIMARY KEY, quantity int DEFAULT 1, price int DEFAULT 1);
     INSERT INTO stock (id) SELECT generate_series(1, 60000); CREATE TABLE events (id int)"""
 
 
-def measure_deletion(editor, other, query_count, condition):
-    """Return the seconds of a DELETE that follows `query_count` aggregate queries, each at another cut."""
+def measure_deletion(cluster, editor, other, query_count, condition):
+    """Return the CPU seconds of a DELETE that follows `query_count` aggregate queries, each at another cut."""
     editor.execute("DISCARD ALL")
     for _ in range(query_count):
         editor.execute("SELECT sum(quantity), sum(price) FROM stock")
         other.execute("INSERT INTO events VALUES (1)")
         pass_token(other, editor)
-    start_time = time.monotonic()
+    start_seconds = cluster.get_cpu_seconds()
     editor.execute(f"DELETE FROM stock WHERE {condition}")
-    return time.monotonic() - start_time
+    return cluster.get_cpu_seconds() - start_seconds
 
 
 @pytest.mark.load_sensitive
 @pytest.mark.parametrize("query_count", [1, 32], ids=["1_query", "32_queries"])
 def test_aggregate_queries_do_not_slow_a_later_write(start_cluster, query_count):
-    editor, other = connect_two_clients(start_cluster, SETUP)
-    baseline_seconds = measure_deletion(editor, other, 1, "id <= 30000")
-    assert measure_deletion(editor, other, query_count, "id > 30000") < 1 + 10 * baseline_seconds
+    cluster = start_cluster(node_count=1)
+    cluster.run_statements(SETUP)
+    editor, other = connect_session(cluster), connect_session(cluster)
+    baseline_seconds = measure_deletion(cluster, editor, other, 1, "id <= 30000")
+    cpu_seconds = measure_deletion(cluster, editor, other, query_count, "id > 30000")
+    print(f"{baseline_seconds=:.2f}, {cpu_seconds=:.2f}")
+    assert cpu_seconds < 1 + 10 * baseline_seconds
 
 
 @pytest.mark.parametrize("query_index", [0, 15, 31], ids=["first", "middle", "last"])
