@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 
 import psycopg
+import pytest
 
 
 def check_short_query(start_cluster, analyst_count):
@@ -64,6 +65,7 @@ def check_short_query(start_cluster, analyst_count):
             thread.join()
 
 
+@pytest.mark.load_sensitive
 def test_short_query_does_not_wait_for_long_ones(start_cluster):
     check_short_query(start_cluster, analyst_count=200)
 
