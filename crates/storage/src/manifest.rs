@@ -7,7 +7,9 @@ use itertools::Itertools;
 use roaring::RoaringBitmap;
 use rumordb_catalog::validate_schema;
 use rumordb_types::error::build_corruption_error;
-use rumordb_types::{Partition, PartitionId, SqlError, SqlResult, TableSchema, VersionVector};
+use rumordb_types::{
+    Partition, PartitionId, Seals, SqlError, SqlResult, TableSchema, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{compress_value, decompress_extended_value, decompress_value};
@@ -19,6 +21,8 @@ use crate::stored_segment::{SegmentDescriptor, SegmentKind, StoredSegment};
 
 /// The first bytes of the file. The format covers the commit indexes and the catalog entries.
 const FORMAT_HEADER: &[u8] = b"rumordb storage 4\n";
+/// Replaces that if a replica has `sealed_ends`.
+const SEALED_FORMAT_HEADER: &[u8] = b"rumordb storage 5\n";
 const FORMAT_NAME: &[u8] = b"rumordb storage ";
 const DESCRIPTION: &str = "the storage manifest";
 
@@ -37,6 +41,9 @@ struct ReplicaDescriptor {
     /// Since version 3. The list of these follows the [`TableExtension`]s.
     #[serde(skip)]
     finished_erasures: VersionVector,
+    /// Since version 5. The list of these is last.
+    #[serde(skip)]
+    sealed_ends: Seals,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +90,7 @@ impl Manifest {
             vector: replica.vector.clone(),
             tables: replica.tables.values().map(describe_table).collect(),
             finished_erasures: replica.erasures.finished_commits.clone(),
+            sealed_ends: replica.erasures.sealed_ends.clone(),
         };
         Self { file_number, replicas: replicas.map(describe_replica).collect() }
     }
@@ -116,6 +124,7 @@ impl Manifest {
         else {
             return Err(build_corruption_error(DESCRIPTION, "unknown format"));
         };
+        let mut sealed_ends = Vec::new();
         let (mut manifest, extensions, finished_erasures): (Self, Vec<_>, Vec<_>) = match version {
             // Version 1, of release 0.1, has no extensions.
             b'1' | b'2' => {
@@ -123,6 +132,11 @@ impl Manifest {
                 (manifest, extensions.unwrap_or_default(), Vec::new())
             }
             b'3' | b'4' => decompress_value(encoded, DESCRIPTION)?,
+            b'5' => {
+                let values;
+                (values, sealed_ends) = decompress_value(encoded, DESCRIPTION)?;
+                values
+            }
             _ => {
                 let feature = format!("format version {} of {DESCRIPTION}", char::from(version));
                 return Err(SqlError::unsupported(feature));
@@ -130,6 +144,9 @@ impl Manifest {
         };
         for (replica, commits) in manifest.replicas.iter_mut().zip(finished_erasures) {
             replica.finished_erasures = commits;
+        }
+        for (replica, ends) in manifest.replicas.iter_mut().zip(sealed_ends) {
+            replica.sealed_ends = ends;
         }
         let mut extensions = extensions.into_iter();
         for table in manifest.replicas.iter_mut().flat_map(|replica| &mut replica.tables) {
@@ -150,7 +167,12 @@ impl Manifest {
         let tables = self.replicas.iter().flat_map(|replica| &replica.tables);
         let extensions = tables.map(TableDescriptor::build_extension).collect_vec();
         let erasures = self.replicas.iter().map(|replica| &replica.finished_erasures).collect_vec();
-        Ok([FORMAT_HEADER, &compress_value(&(self, extensions, erasures))?].concat())
+        let sealed_ends = self.replicas.iter().map(|replica| &replica.sealed_ends).collect_vec();
+        let values = (self, extensions, erasures);
+        Ok(match sealed_ends.iter().all(|ends| ends.is_empty()) {
+            true => [FORMAT_HEADER, &compress_value(&values)?].concat(),
+            false => [SEALED_FORMAT_HEADER, &compress_value(&(values, sealed_ends))?].concat(),
+        })
     }
 
     pub fn list_referenced_files(&self) -> BTreeSet<FileId> {
@@ -238,7 +260,9 @@ impl ReplicaDescriptor {
 
     fn open_replica(self, files: &FileStore) -> SqlResult<Replica> {
         let mut replica = Replica { vector: self.vector, ..Replica::new(self.partition) };
-        Arc::make_mut(&mut replica.erasures).finished_commits = self.finished_erasures;
+        let erasures = Arc::make_mut(&mut replica.erasures);
+        (erasures.finished_commits, erasures.sealed_ends) =
+            (self.finished_erasures, self.sealed_ends);
         let mut tables = BTreeMap::new();
         // The table of expiries precedes those of users, because its id is lower.
         for TableDescriptor {

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{CommitId, OriginId, VersionVector};
 
 /// The last valid sequence of each sealed origin. Its later commits are *void*: no cut holds them,
 /// and a dependency on one counts as satisfied.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seals(BTreeMap<OriginId, u64>);
 
 impl Seals {

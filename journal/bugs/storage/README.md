@@ -76,3 +76,4 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [VACUUM fills a small disk while another table has expired rows](vacuum-needs-space-of-another-table.md)
 - [VACUUM returned with a warning on a saturated core](vacuum-on-a-saturated-core.md)
 - [A repeated join waited for a hung disk](slope-file-on-a-hung-disk.md)
+- [An erasure missed the writes of a dead node that returned](erasure-before-a-dead-node-returns.md)

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use rumordb_catalog::{build_entry_mutation, build_entry_schema};
 use rumordb_types::{
-    CommitId, HybridTimestamp, Mutation, SqlError, SqlResult, TableId, TableSchema, Value,
+    CommitId, HybridTimestamp, Mutation, Seals, SqlError, SqlResult, TableId, TableSchema, Value,
     VersionVector,
 };
 
@@ -73,6 +73,9 @@ pub(crate) struct Erasures {
     pub finished_commits: VersionVector,
     /// What `finished_commits` becomes once the segments of the running removal are rewritten.
     started_commits: Option<VersionVector>,
+    /// The replica's last commit of each sealed origin when those removals started. A deletion can have
+    /// seen a later one, which arrives if a dead node returns.
+    pub sealed_ends: Seals,
 }
 
 /// Returns the write that erases what precedes the deletions in the stable `frontier`, in all tables.
@@ -157,6 +160,12 @@ impl Erasures {
 }
 
 impl Replica {
+    /// Returns whether it has received formerly void commits since it started to remove erased operations.
+    fn has_outdated_erasures(&self) -> bool {
+        let mut ends = self.erasures.sealed_ends.iter();
+        ends.any(|(origin, end)| self.vector.get_sequence(origin) > end)
+    }
+
     /// Returns `table` with the erasures in `cut`, which must hold those that it has already.
     pub fn add_erasures<'a>(
         &self,
@@ -243,10 +252,17 @@ impl Storage {
 
     /// Returns whether a replica holds a deletion in `cut` that no erasure in `cut` applies to. It may
     /// also have discarded one with its table, while the commit logs still hold the deleted values.
-    /// A deleted conflict counts too, and so does a marker that awaits a sweep.
+    /// A deleted conflict counts too, and so does a marker that awaits a sweep. So do the commits of a sealed
+    /// origin that follow an erasure: its deletions may have seen them while they were void.
     pub fn needs_erasure(&self, cut: &VersionVector) -> SqlResult<bool> {
-        for replica in self.state.load_full().replicas.values() {
+        let state = self.state.load_full();
+        for replica in state.replicas.values() {
             let outside = replica.erasures.join_frontiers(cut);
+            let has_later_commits =
+                |(origin, _)| cut.get_sequence(origin) > outside.get_sequence(origin);
+            if !outside.is_empty() && state.seals.iter().any(has_later_commits) {
+                return Ok(true);
+            }
             let deleted_ids = replica.find_stored_rows(DELETION_TABLE_ID, cut);
             if deleted_ids.map_or(Ok(false), |ids| ids.has_rows_outside(&outside))?
                 || !replica.list_obsolete_markers(cut)?.is_empty()

@@ -7,6 +7,9 @@
 //!    keys, so that their summaries and conflict flags depend on no erased operation.
 //! 2. Each segment with an erased operation, or with an outdated row of such a key, is rewritten.
 //! 3. The erasure counts as finished, and a checkpoint removes the replaced files and the log, whose blocks are merged first.
+//!
+//! A deletion can have seen a void commit that the replica lacks. If that arrives after all, the replica
+//! repeats all its erasures, as a new replica would.
 
 use std::sync::Arc;
 
@@ -49,7 +52,10 @@ impl Storage {
             return Err(error);
         }
         let is_discarded = self.expedite_discards(commits);
-        if !state.replicas.values().all(|found| found.erasures.finished_commits.covers(commits)) {
+        let is_finished = |replica: &Arc<Replica>| {
+            replica.erasures.finished_commits.covers(commits) && !replica.has_outdated_erasures()
+        };
+        if !state.replicas.values().all(is_finished) {
             let now = self.clock.get_unix_microseconds();
             let release_time = now.wrapping_sub(self.options.discard_delay_microseconds);
             let commits = commits.iter().map(|(origin, sequence)| CommitId { origin, sequence });
@@ -82,6 +88,12 @@ impl Storage {
         let state = self.state.load_full();
         for (&partition, replica) in &state.replicas {
             let Erasures { finished_commits, started_commits, .. } = &*replica.erasures;
+            if started_commits.is_none() && replica.has_outdated_erasures() {
+                self.change_erasures(partition, |erasures| {
+                    (erasures.finished_commits, erasures.sealed_ends) = Default::default();
+                });
+                continue;
+            }
             let previous = started_commits.as_ref().unwrap_or(finished_commits);
             let mut commits = previous.clone();
             for CommitId { origin, sequence } in replica.erasures.list_commits(released) {
@@ -105,8 +117,12 @@ impl Storage {
                         table.visit_deleted_keys(|batch| self.replay_keys(partition, id, batch))?;
                     }
                 }
+                let sealed_origins = state.seals.iter().map(|(origin, _)| origin);
+                let ends =
+                    sealed_origins.map(|origin| (origin, replica.vector.get_sequence(origin)));
                 self.change_erasures(partition, |erasures| {
-                    erasures.started_commits = Some(commits)
+                    erasures.started_commits = Some(commits);
+                    erasures.sealed_ends = erasures.sealed_ends.iter().chain(ends).collect();
                 });
             }
         }

@@ -124,7 +124,7 @@ fn damaged_manifest_is_quarantined_if_other_replicas_exist() {
 fn manifest_of_a_later_version_is_refused() {
     let node = Node::start_default();
     let (path, _) = node.list_files("manifest").remove(0);
-    node.file_system.open_file(&path).unwrap().write_all_at(b"rumordb storage 5", 0).unwrap();
+    node.file_system.open_file(&path).unwrap().write_all_at(b"rumordb storage 6", 0).unwrap();
     assert_eq!(node.open_storage().unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
 }
 
