@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -214,6 +215,7 @@ impl Endpoint {
     async fn serve_client(&self, socket: TcpStream, address: SocketAddr) -> io::Result<()> {
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME);
         socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        let descriptor = socket.as_raw_fd();
         let handshake = Box::pin(self.authenticator.run_handshake(socket, address.ip()));
         let (mut transport, principal, parameters) =
             match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?? {
@@ -239,7 +241,9 @@ impl Endpoint {
             Ok(session) => {
                 session.audit_login();
                 self.sessions
-                    .track_future(Connection::new(transport, session, self.metrics.clone()).run())
+                    .track_future(
+                        Connection::new(transport, descriptor, session, self.metrics.clone()).run(),
+                    )
                     .await
             }
             Err(error) => {

@@ -32,6 +32,8 @@ pub struct CommitRequest {
     pub metadata: Metadata,
     /// Makes it a *fenced commit*, which enters the local log only after the wait for its mirror.
     pub fence: Option<CommitFence>,
+    /// When the node received the client's request, if that has waited for a pause of the process.
+    pub arrival_time: Option<HybridTimestamp>,
 }
 
 /// Lets the other nodes decide that a commit never applies unless one of them already has it.

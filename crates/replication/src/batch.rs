@@ -120,6 +120,7 @@ pub struct PreparedCommit {
     /// How the commit follows the earlier writes of `client`.
     pub order: WriteOrder,
     pub(crate) fence: Option<CommitFence>,
+    pub(crate) arrival_time: Option<HybridTimestamp>,
     mutations: Vec<(Arc<TableSchema>, EncodedBody)>,
 }
 
@@ -186,6 +187,7 @@ impl PreparedCommit {
             client: request.client,
             order: WriteOrder::Known,
             fence: request.fence,
+            arrival_time: request.arrival_time,
             mutations,
         })
     }

@@ -14,6 +14,7 @@
 mod audit_log;
 mod builtin_catalog;
 mod copy;
+mod cut_history;
 mod id_generator;
 pub mod limits;
 mod message_memory;

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cut_history::CutHistory;
 use crate::id_generator::IdGenerator;
 use crate::message_memory::MessageMemory;
 use crate::plan::PlanCache;
@@ -104,6 +105,7 @@ pub struct Node {
     /// See [`NodeConfig::store`].
     pub store: Option<Arc<rumordb_store::Store>>,
     pub(crate) feed_rounds: FeedRounds,
+    pub(crate) cut_history: CutHistory,
     client_addresses: BTreeMap<NodeId, (String, u16)>,
     planning_permits: Semaphore,
     slow_planning_permits: Semaphore,
@@ -143,11 +145,15 @@ impl Node {
             has_joined_new_cluster: config.has_joined_new_cluster,
             store: config.store,
             feed_rounds: FeedRounds::default(),
+            cut_history: CutHistory::default(),
             client_addresses: config.client_addresses,
             planning_permits: Semaphore::new(PLANNING_THREAD_COUNT),
             slow_planning_permits: Semaphore::new(SLOW_PLANNING_THREAD_COUNT),
         });
         register_service(&node);
+        if node.store.is_none() {
+            tokio::spawn(CutHistory::record_samples(Arc::downgrade(&node)));
+        }
         tokio::spawn(Session::withdraw_rejections_after_start(node.clone()));
         node
     }

@@ -151,7 +151,14 @@ impl PendingCommit {
             )
             .await;
         let metadata = self.validator.describe_name_use().build_metadata();
-        CommitRequest { client, token: token.clone(), read_cut, mutations, metadata, fence: None }
+        CommitRequest {
+            client,
+            token: token.clone(),
+            read_cut,
+            mutations,
+            metadata,
+            ..Default::default()
+        }
     }
 
     /// Marks `request` for the conflict rule of protocol version 9, unless that has no effect on its writes.

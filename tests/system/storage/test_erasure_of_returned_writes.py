@@ -80,7 +80,12 @@ def test_vacuum_erases_a_returned_write(start_cluster, spawn_node, is_restarted)
     else:
         cluster.kill_nodes(1)
     for (partition_id,) in replicas:
-        options = ["--data-dir", cluster.nodes[1]["data_directory"], "--partition", str(partition_id)]
+        options = [
+            "--data-dir",
+            cluster.nodes[1]["data_directory"],
+            "--partition",
+            str(partition_id),
+        ]
         command = [get_binary_path(), "replica", "export", *options]
         export = subprocess.run(command, capture_output=True, check=True).stdout
         assert SECRET.encode() not in export, f"partition {partition_id} has the deleted value"

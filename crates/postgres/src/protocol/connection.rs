@@ -4,6 +4,7 @@
 //! implicit transaction. Everything that a statement awaits can be interrupted, except its commit.
 
 use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,7 @@ use rumordb_types::{SqlError, SqlState};
 
 use super::extended::{Namespace, Portal};
 use super::interruption::{Interruptions, build_termination};
+use super::receive_time::measure_input_age;
 use super::transport::{COPY_DATA_TYPE, FUNCTION_CALL_TYPE, Received, Transport};
 use crate::metrics::RequestMetrics;
 
@@ -59,6 +61,8 @@ fn build_idle_timeout() -> Failure {
 /// One client's socket and session.
 pub struct Connection {
     pub(super) transport: Transport,
+    /// The socket that `transport` owns.
+    descriptor: RawFd,
     pub(super) session: Session,
     pub(super) interruptions: Interruptions,
     pub(super) namespace: Namespace,
@@ -73,7 +77,12 @@ pub struct Connection {
 
 impl Connection {
     /// Returns the connection of an authenticated client.
-    pub fn new(mut transport: Transport, session: Session, metrics: Arc<RequestMetrics>) -> Self {
+    pub fn new(
+        mut transport: Transport,
+        descriptor: RawFd,
+        session: Session,
+        metrics: Arc<RequestMetrics>,
+    ) -> Self {
         transport.set_message_memory(session.get_node().message_memory.clone());
         let connection = session.get_connection();
         let interruptions = Interruptions::new(
@@ -82,6 +91,7 @@ impl Connection {
         );
         Self {
             transport,
+            descriptor,
             session,
             metrics,
             interruptions,
@@ -114,6 +124,7 @@ impl Connection {
             self.session.record_message_time();
             if std::mem::take(&mut self.transport.has_new_input) {
                 self.session.record_new_input();
+                self.session.record_input_age(|| measure_input_age(self.descriptor));
             }
             let (start_time, previous_commit) = *request_start
                 .get_or_insert_with(|| (Instant::now(), self.session.get_last_commit()));

@@ -7,6 +7,7 @@ mod connection;
 mod extended;
 mod interruption;
 mod prepare;
+mod receive_time;
 mod results;
 mod startup;
 mod transport;

@@ -189,7 +189,9 @@ impl Writer {
                 context.record_timestamp(commit.token.timestamp);
                 self.fenced_count += usize::from(commit.fence.is_some());
                 let window = ConflictRule::VISIBILITY_DELAY_MICROSECONDS;
-                self.queue.push_back((id, commit, context.clocks.find_lowest_time(window)))
+                let time = context.clocks.find_lowest_time(window);
+                let time = commit.arrival_time.map_or(time, |arrival| arrival.0.min(time));
+                self.queue.push_back((id, commit, time))
             }
         }
     }

@@ -287,6 +287,7 @@ impl Session {
         self.catalog_sync.is_due |= self.join_token(&cut) && !self.node.replication.is_ready();
         self.token_catalog.add_changes(&changes);
         self.missing_ddl.known_commits.join(&cut.vector);
+        self.late_input.iter_mut().for_each(|input| input.known_commits.join(&cut.vector));
         Ok(())
     }
 

@@ -28,6 +28,7 @@ mod identity;
 mod indexes;
 mod insert;
 mod key_list;
+mod late_input;
 mod listed_catalog;
 mod materialized_views;
 mod memberships;
@@ -154,6 +155,7 @@ pub struct Session {
     read_set_memory: MemoryShare,
     /// The arrival of the latest message from the client.
     message_time: DateTime<Utc>,
+    late_input: Option<Box<late_input::LateInput>>,
     notices: Vec<Notice>,
     staleness: staleness::StalenessState,
     last_cut: Option<VersionVector>,
@@ -210,6 +212,7 @@ impl Session {
             read_set: ReadSet::new(Arc::new(SessionClock(Instant::now()))),
             read_set_memory: None,
             message_time: DateTime::UNIX_EPOCH,
+            late_input: None,
             notices: Vec::new(),
             staleness: Default::default(),
             last_cut: None,

@@ -354,6 +354,9 @@ impl Session {
                 .build_request(&reader, &mut self.read_set, self.client, &mut self.token)
                 .await;
             store_scope.complete_request(&mut request);
+            if ddl.is_none() {
+                self.exclude_later_commits(&mut request);
+            }
             if self.node.replication.get_network().is_version_common(9) {
                 commit.add_rule_fields(&mut request);
             }
