@@ -104,3 +104,4 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A value of `RETURNING` did not count after a `TRUNCATE` and a reload](returned-value-after-a-reload.md)
 - [Lost updates of indirectly shown or assigned values were not listed](values-shown-indirectly.md)
 - [A request at a paused node overwrote its client's later write without a conflict](request-in-the-socket-of-a-paused-node.md)
+- [A test of unread upserts raced with the visibility of a commit](upsert-test-raced-with-visibility.md)

@@ -179,8 +179,10 @@ def test_upsert_lists_its_discarded_values_except_defaults(
 def test_each_unread_upsert_is_listed_and_all_increments_count(start_cluster):
     """The isolated node has no replica of some keys, and neither of its clients has seen the other."""
     cluster = start_cluster(node_count=6, memory_mib=256)
-    cluster.run_statements(CREATE_VISITORS)
+    cluster.run_statements(CREATE_VISITORS, "CREATE TABLE events (id int)")
     other, first, second = (connect_separate_client(cluster, index) for index in (1, 0, 0))
+    # The first commit of `second` would have seen that of `first`, if that is visible at n0 by then.
+    run_until_visible(second, "INSERT INTO events VALUES (1)")
     partition_cluster(cluster, [0], first, other)
     upserts = [
         format_upsert(", ".join(f"({key}, '{label}', 1)" for key in range(20)))
