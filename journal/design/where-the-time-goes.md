@@ -189,3 +189,8 @@ Commit 0f24d66b ran once, for 105 core-hours, at three queries a second. All 510
 
 The three nodes that I read had no lag 14 s after the heal, and had asked the owners at most once. **This does not show that the full size is fixed:** each machine had an eighth of the sales, no other fault preceded the cut,
 and commit a042a5a4 never ran at this size. The final [limit on the bytes of a history](../bugs/limits/histories-exceeded-the-memory-limit.md) came after this run.
+
+## Sixth run: the final code at full size
+
+The heal has not run at full size since it collapsed there, and [the second view of a few coordinators](../bugs/limits/join-order-of-a-few-coordinators-built-a-second-view.md) was fixed on local processes only.
+This run asks whether the first minute, the cut and the heal still stall with 5e10 sales, what rate 300 machines sustain, and where the time goes now. Thirty machines [had no stall at a heal](stalls-on-thirty-machines.md), so they cannot answer that.
