@@ -43,3 +43,11 @@ The differences are within the noise of that machine, which is large for the las
 ## Search
 
 `tests/system/writes/test_copy_interleavings.py` has 7,680 connected cases. 110 random ones passed with both sizes, 505 with few rows, and 120 across a network partition. The others were not run.
+
+On commit dde64956, after the [revocation of fences](../bugs/catalog/hung-disk-during-the-commit-of-a-copy.md), 850 sampled connected cases passed with both sizes, and 440 across a network partition. The samples of different seeds can overlap.
+The command was `COPY_SEED=S COPY_CASE_COUNT=N tests/system/run writes/test_copy_interleavings.py -k TEST`:
+
+| test | seeds and counts |
+| --- | --- |
+| `concurrent_statements` | 101 to 103 with 150, 106 to 109 with 100 |
+| `across_a_network` | 104 with 40, 105 and 110 to 112 with 100 |
