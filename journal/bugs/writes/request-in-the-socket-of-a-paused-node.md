@@ -28,7 +28,9 @@ The arrival also counts as the start of the commit's wait in the queue, so an in
 ## What remains
 
 A node cannot see a delay in the network, in a proxy or of its whole machine: such a request equals a new one. A wait of under 1 s, a pause that starts between the read of the request and the choice of its cut,
-further input behind the request, and a transaction with DDL or a large write are not covered either. A serial order still explains each result, because a request without a response may take effect at any later time.
+a later write within 50 ms of the request (the tolerance of the two clocks), further input behind the request, and a transaction with DDL or a large write are not covered either. A serial order still explains each result, because a request without a response may take effect at any later time.
+
+The finder's script resends at once and resumes the node at once, so it still fails. It passes if the client first waits 1.5 s for a response.
 
 ## Cost
 
