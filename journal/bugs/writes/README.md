@@ -91,6 +91,7 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A pool's client conflicts with its own writes on other connections (open)](false-conflicts-of-pools.md)
 - [A query without the row replaced that row's query after an own write](sole-writer-conflicts-with-itself.md)
 - [An own token or two increments hid an unread value at a cut-off node](unread-value-after-token-or-increments.md)
+- [An increment of another row made a client conflict with its own insert](increment-of-another-row-made-a-conflict.md)
 - [A deletion conflicted with an own upsert that could not read its row](deletion-conflicts-with-own-unread-upsert.md)
 - [Equal upserts and `INSERT ... SELECT` statements counted once after a read](equal-upserts-after-a-read.md)
 - [An inserted key made a scan of other rows its source](inserted-key-joined-an-earlier-scan.md)

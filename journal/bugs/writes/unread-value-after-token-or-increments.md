@@ -10,7 +10,7 @@
 
 The first fix for tokens counted only the entries that advance the session's token. A token that moved to another connection still hid the value, because its cut does not say which commits the client has made.
 A token now has a suffix with the client's last 8 runs of consecutive commits that are not replicated yet, and its cut counts for nothing. A run that directly follows the replicated commits extends the cut of an unread write.
-Of the other runs, the write names the last 8 commits as seen. It names none with an increment, because two increments on two connections displace the other client's commit from the writers.
+Of the other runs, the write names the last 8 commits as seen. It names none with an increment [of that row](increment-of-another-row-made-a-conflict.md), because two increments on two connections displace the other client's commit from the writers.
 
 **Cost.** A token is up to about 20 characters longer for each such run, of which there is usually none or one. Earlier releases ignore the suffix, and their tokens name no commit. A client that changes its connection at a busy
 cut-off node can conflict with its own increments and older values.

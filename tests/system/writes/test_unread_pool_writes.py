@@ -15,12 +15,13 @@ def mark_failure(value, name, reason):
     return pytest.param(value, id=name, marks=mark)
 
 
-def start_with_cut_off_node(start_cluster):
+def start_with_cut_off_node(start_cluster, *statements):
     cluster = start_cluster(node_count=6, memory_mib=256)
     cluster.create_roles("pool")
     cluster.run_statements(
         "CREATE TABLE items (id int PRIMARY KEY, price int)",
         "CREATE TABLE sales (id int PRIMARY KEY)",
+        *statements,
     )
     observer = connect_with_token(cluster, 1)
     partition_cluster(cluster, [0], connect_with_token(cluster, 0), observer)
@@ -121,3 +122,28 @@ def test_increments_on_two_connections_hide_no_unread_value(start_cluster):
         pool[index].execute(f"UPDATE items SET price = {value} WHERE {CONDITION}")
     heal_cluster(cluster, other, *pool)
     assert list_lost_prices(observer) == [8] * KEY_COUNT
+
+
+@pytest.mark.parametrize(
+    ("table", "row_count"),
+    [("counters", 200), ("items", 1), ("counters", 0)],
+    ids=["other_table", "other_row", "control"],
+)
+def test_increments_of_other_rows_cause_no_conflict_with_an_own_insert(
+    start_cluster, table, row_count
+):
+    cluster, observer = start_with_cut_off_node(
+        start_cluster,
+        "CREATE TABLE counters (id int PRIMARY KEY, price int)",
+        f"INSERT INTO {table} SELECT generate_series(100, 299), 0",
+    )
+    other, first, second = [connect_with_token(cluster, 0) for _ in range(3)]
+    other.execute("INSERT INTO sales VALUES (1)")
+    with first.transaction():
+        first.execute(INSERT)
+        for key in range(100, 100 + row_count):
+            first.execute(f"UPDATE {table} SET price = price + 1 WHERE id = {key}")
+    pass_token(first, second)
+    second.execute(f"DELETE FROM items WHERE {CONDITION}")
+    heal_cluster(cluster, other, first, second)
+    assert fetch_lost_values(observer) == []

@@ -14,7 +14,7 @@ use rumordb_types::{
 
 use super::earlier_reads::{EarlierReads, MAX_ENTRY_COUNT};
 use super::operations::{Cell, get_assignments, identify_row, list_operations, overwrites_column};
-use crate::ClientCommits;
+use crate::client_commits::{ClientCommits, RowFilter};
 
 /// An unread write of a further row conflicts with the session's own earlier write.
 const MAX_ROW_COUNT: usize = 2048;
@@ -29,8 +29,8 @@ pub(super) struct UnreadRows {
     given_commits: ClientCommits,
     /// Those, and the session's commits since the client's last `SET LOCAL` of a token.
     pub client_commits: ClientCommits,
-    /// Whether the running commit has an increment.
-    has_pending_increment: bool,
+    /// The rows that the running commit increments.
+    pending_increments: RowFilter,
     /// The session's last writes of each value, at least until they are replicated.
     own_writers: HashMap<Cell, [Option<CommitId>; WRITERS_PER_COLUMN]>,
     /// The size of `own_writers` after the last removal of replicated commits.
@@ -85,10 +85,10 @@ impl UnreadRows {
             })
         });
         earlier_reads.add_repeated_increments(increments);
-        let given_commits = self.given_commits.list_assignments(node);
-        let given_commits = &given_commits.filter(|&id| !cut.contains_commit(id)).collect_vec();
         let values = list_unread_operations().flat_map(|(schema, operation)| {
             let row = identify_row(schema, operation);
+            let given_commits = self.given_commits.list_assignments(node, row);
+            let given_commits = given_commits.filter(|&id| !cut.contains_commit(id)).collect_vec();
             // A column of the key stands for the existence of the row.
             let depends_on_row =
                 matches!(operation, Operation::InsertIfAbsent { .. } | Operation::Upsert { .. });
@@ -107,8 +107,9 @@ impl UnreadRows {
                         (own_commits.clone())
                             .any(|own| own.origin == given.origin && own.sequence >= given.sequence)
                     };
-                    let given = given_commits.iter().filter(|id| !is_replaced(id)).collect_vec();
-                    let commits = own_commits.chain(given).copied();
+                    let given = given_commits.iter().copied().filter(|id| !is_replaced(id));
+                    let given = given.collect_vec();
+                    let commits = own_commits.copied().chain(given);
                     let entries = commits.unique().map(Some).pad_using(1, |_| None);
                     entries.map(move |own_increment| ReadValue { row, column, own_increment })
                 })
@@ -140,9 +141,12 @@ impl UnreadRows {
             self.pruned_count = self.own_writers.len();
         }
         self.pending_cells.clear();
-        self.has_pending_increment = list_operations(mutations)
-            .flat_map(|(_, operation)| get_assignments(operation))
-            .any(|assignment| assignment.action.is_increment());
+        self.pending_increments = list_operations(mutations)
+            .filter(|(_, operation)| {
+                get_assignments(operation).iter().any(|assignment| assignment.action.is_increment())
+            })
+            .map(|(schema, operation)| RowFilter::from_row(identify_row(schema, operation)))
+            .fold(RowFilter::default(), RowFilter::join_rows);
         for (schema, operation) in list_operations(mutations).take(MAX_ROW_COUNT / 2) {
             let row = identify_row(schema, operation);
             let assignments = get_assignments(operation).iter();
@@ -168,7 +172,7 @@ impl UnreadRows {
 
     /// Records that the running commit has succeeded with `id`.
     pub fn finish_commit(&mut self, id: CommitId) {
-        self.client_commits.add_commit(id, self.has_pending_increment);
+        self.client_commits.add_commit(id, self.pending_increments);
         for cell in std::mem::take(&mut self.pending_cells) {
             let writers = self.own_writers.entry(cell).or_default();
             if writers[0] != Some(id) {
