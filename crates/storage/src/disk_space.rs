@@ -10,10 +10,12 @@
 
 use std::sync::atomic::Ordering;
 
+use itertools::Itertools;
 use rumordb_filesystem::DiskSpace;
 use rumordb_types::{CommitId, SqlError, SqlResult, SqlState};
 
-use crate::replica::is_internal_table;
+use crate::merge_policy::{MergeInputs, count_input_bytes};
+use crate::replica::{Table, is_internal_table};
 use crate::segment_delta::SegmentDelta;
 use crate::state::State;
 use crate::storage::{Storage, Writer};
@@ -96,6 +98,45 @@ impl Storage {
             let reserve = space.compute_reserve();
             space.free_byte_count >= reserve + 2 * (reserve / LOG_RESERVE_DIVISOR) + byte_count
         })
+    }
+
+    /// Returns the part of the merge of `inputs` in `table` that may run now. A merge that would make the
+    /// node refuse commits waits, or takes the blocks of one log, whose removal makes room for the next.
+    pub(crate) fn fit_merge_to_space(
+        &self,
+        table: &Table,
+        inputs: MergeInputs,
+    ) -> Option<MergeInputs> {
+        let Some(space) = self.files.measure_space() else { return Some(inputs) };
+        let byte_count = count_input_bytes(&inputs);
+        if table.discarded.is_some() || self.has_space_beside_commits(byte_count) {
+            return Some(inputs);
+        }
+        // Either commits are refused already, or erasures wait for this merge.
+        let reserve = space.compute_reserve();
+        let may_use_reserve =
+            space.free_byte_count < reserve || self.build_merge_policy().has_backlog(table);
+        if may_use_reserve && self.check_merge_space(byte_count).is_ok() {
+            return Some(inputs);
+        }
+        let Writer { merge_count, manifest_file_number, erasure_file_number, .. } =
+            *self.writer.lock();
+        // Small segments must not accumulate, and an erased value must not stay in a log. Such a
+        // merge waits only for the checkpoint that removes the inputs of the previous one.
+        let can_merge = |inputs: &MergeInputs, is_erased_log: bool| {
+            let byte_count = count_input_bytes(inputs);
+            let is_required = is_erased_log || byte_count <= 2 * (reserve / LOG_RESERVE_DIVISOR);
+            self.has_space_beside_commits(byte_count)
+                || is_required && merge_count == 0 && self.check_merge_space(byte_count).is_ok()
+        };
+        if can_merge(&inputs, false) {
+            return Some(inputs);
+        }
+        let blocks = inputs.into_iter().filter_map(|block| Some((block.find_log_number()?, block)));
+        let logs = blocks.into_group_map().into_iter().sorted_by_key(|&(number, _)| number);
+        logs.filter(|&(number, _)| number < manifest_file_number)
+            .find(|(number, blocks)| can_merge(blocks, *number < erasure_file_number))
+            .map(|(_, blocks)| blocks)
     }
 
     /// Fails unless `byte_count` more bytes of a merge leave room for the checkpoint that frees its inputs.

@@ -19,7 +19,7 @@ use crate::expiry::SegmentChecks;
 use crate::files::{Blob, FileId};
 use crate::manifest::Manifest;
 use crate::merge::{Destination, Merge, Omission};
-use crate::merge_policy::{MergeInputs, MergePolicy};
+use crate::merge_policy::{MergeInputs, MergePolicy, count_input_bytes};
 use crate::replica::{Replica, Table};
 use crate::resolution::is_damage;
 use crate::state::State;
@@ -239,10 +239,9 @@ impl Storage {
         for (partition, table, inputs) in
             merges.sorted_by_key(|(_, table, _)| table.segments.len()).rev()
         {
-            let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
-            if table.discarded.is_some() || self.check_merge_space(byte_count).is_ok() {
+            if let Some(inputs) = self.fit_merge_to_space(table, inputs) {
+                batch_size.add_rewrite(count_input_bytes(&inputs));
                 batch.push((partition, table.schema.id, table.discarded.clone(), inputs));
-                batch_size.add_rewrite(byte_count);
             }
             if batch_size.is_full() {
                 break;

@@ -206,6 +206,10 @@ fn restore_key_order(blocks: MergeInputs) -> MergeInputs {
     if 2 * pairs.clone().filter(are_disjoint).count() > pairs.len() { sorted } else { blocks }
 }
 
+pub(crate) fn count_input_bytes(inputs: &MergeInputs) -> u64 {
+    inputs.iter().map(|segment| segment.get_byte_count()).sum()
+}
+
 fn measure_size(segment: &StoredSegment) -> u64 {
     u64::from(segment.get_row_count())
         .max(segment.data.get_byte_count() / DATA_BYTES_PER_SIZE_UNIT)

@@ -23,6 +23,7 @@ use crate::files::FileId;
 use crate::keys::KeyBatch;
 use crate::maintenance::BatchSize;
 use crate::merge::Omission;
+use crate::merge_policy::count_input_bytes;
 use crate::replica::{Replica, Table};
 use crate::state::State;
 use crate::storage::Storage;
@@ -179,8 +180,7 @@ impl Storage {
         let choose_merge = |file_number| {
             state.list_tables().find_map(|(replica, table)| {
                 let inputs = policy.choose_blocks_before(table, file_number)?;
-                let byte_count = inputs.iter().map(|segment| segment.get_byte_count()).sum();
-                self.has_space_beside_commits(byte_count).then(|| {
+                self.has_space_beside_commits(count_input_bytes(&inputs)).then(|| {
                     (replica.partition.id, table.schema.id, table.discarded.clone(), inputs)
                 })
             })
