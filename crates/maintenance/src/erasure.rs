@@ -6,7 +6,7 @@
 
 pub mod preparation;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -68,13 +68,39 @@ pub async fn wait_for_acknowledged_commits(
     replication: &Replication,
     own_commits: &VersionVector,
 ) -> bool {
+    wait_for_commits(replication, own_commits, false).await
+}
+
+/// Does the same after a bounded wait for the nodes that are recovering, unless another node is down.
+/// A scan that meets a damaged page makes its node recover.
+pub async fn wait_for_repairs_and_commits(
+    replication: &Replication,
+    own_commits: &VersionVector,
+) -> bool {
+    wait_for_commits(replication, own_commits, true).await
+}
+
+async fn wait_for_commits(
+    replication: &Replication,
+    own_commits: &VersionVector,
+    waits_for_repairs: bool,
+) -> bool {
     let deadline = Instant::now() + compute_step_timeout(replication);
+    let count_nodes = || replication.list_node_states().len();
     let mut acknowledged = fetch_acknowledged_commits(replication).await;
+    while waits_for_repairs
+        && acknowledged.answering_nodes.len() >= count_nodes()
+        && acknowledged.current_disk_count < count_nodes()
+        && Instant::now() < deadline
+    {
+        sleep(compute_round_interval(count_nodes()) / 4).await;
+        acknowledged = fetch_acknowledged_commits(replication).await;
+    }
     acknowledged.commits.join(own_commits);
     let remaining_time = deadline.saturating_duration_since(Instant::now());
     poll_condition(remaining_time, || async { is_stable(replication, &acknowledged.commits) }).await
         && acknowledged.omitted_tables.is_empty()
-        && acknowledged.current_disk_count >= replication.list_node_states().len()
+        && acknowledged.current_disk_count >= count_nodes()
 }
 
 /// Erases what precedes the deletions in `token` and all other acknowledged ones, and waits until that
@@ -179,6 +205,8 @@ async fn release_and_remove(
 /// Waits until the values of the erasures in `commits` have left the files of all nodes, or returns
 /// the text of a warning once no node has made progress for `timeout`, or at `deadline`. That is
 /// extended while all nodes answer, and one rewrites its files.
+///
+/// A node that meets a damaged page repairs its replica, so that is an error only if it lasts.
 async fn wait_for_removal(
     replication: &Replication,
     commits: VersionVector,
@@ -186,6 +214,7 @@ async fn wait_for_removal(
     mut deadline: Instant,
 ) -> SqlResult<Option<String>> {
     let (mut known_states, mut progress_time) = (HashSet::new(), Instant::now());
+    let mut damage_times = HashMap::new();
     loop {
         let answers = expedite_erasure(replication, commits.clone()).await;
         let (members, layout) =
@@ -194,8 +223,19 @@ async fn wait_for_removal(
         let (node_count, silent_count) = (members.len(), members.iter().filter(is_silent).count());
         let (mut blocked_count, mut unfinished_count) = (silent_count, 0);
         let (mut progress_timeout, mut void_log_nodes) = (timeout, Vec::new());
+        let mut damage_error = None;
         for (node, state) in answers {
-            let state = state?;
+            let state = match state {
+                Err(error)
+                    if error.state == SqlState::DATA_CORRUPTED
+                        && damage_times.entry(node).or_insert_with(Instant::now).elapsed()
+                            < REWRITE_TIMEOUT =>
+                {
+                    damage_error = Some(error);
+                    RemovalState::Rewriting { step_count: 0 }
+                }
+                state => state?,
+            };
             if known_states.insert((node, state)) {
                 progress_time = Instant::now();
             }
@@ -228,6 +268,7 @@ async fn wait_for_removal(
                 "{blocked_count} of {node_count} nodes keep the deleted values until {subject} are reachable"
             )));
         } else if progress_time.elapsed() >= progress_timeout || Instant::now() >= deadline {
+            damage_error.map_or(Ok(()), Err)?;
             return Ok(Some(format!(
                 "{} of {node_count} nodes keep the deleted values until they have rewritten their \
                  files, and each partition has two reachable replicas, in different regions if there \

@@ -26,7 +26,9 @@ mod upgrade_scrub;
 
 use std::sync::Arc;
 
-pub use erasure::{erase_deleted_values, wait_for_acknowledged_commits};
+pub use erasure::{
+    erase_deleted_values, wait_for_acknowledged_commits, wait_for_repairs_and_commits,
+};
 pub use expiry::is_first_node;
 pub use fences::{Fence, Renewal, WriteGuard};
 use futures::FutureExt;

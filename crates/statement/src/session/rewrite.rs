@@ -11,7 +11,7 @@ use std::time::Duration;
 use datafusion::sql::sqlparser::ast;
 use futures::future::try_join_all;
 use rumordb_catalog::{Catalog, CatalogTable, CopySource};
-use rumordb_maintenance::wait_for_acknowledged_commits;
+use rumordb_maintenance::{wait_for_acknowledged_commits, wait_for_repairs_and_commits};
 use rumordb_storage::{WriteFilter, WriteSummary};
 use rumordb_types::{
     ColumnId, Distribution, HybridTimestamp, SqlError, SqlResult, SqlState, TableId, VersionVector,
@@ -297,7 +297,10 @@ impl Session {
     /// Returns whether an acknowledged commit that the copy lacks has written the table.
     async fn has_later_writes(&mut self, rewritten: &RewrittenTable) -> SqlResult<bool> {
         let RewrittenTable { command, table, read_cut, .. } = rewritten;
-        self.join_acknowledged_commits(command).await?;
+        if !wait_for_repairs_and_commits(&self.node.replication, &self.token.vector).await {
+            return Err(build_outage_error(command));
+        }
+        self.join_token(&self.node.replication.get_stable_cut());
         let filter = WriteFilter {
             generation: table.schema.id,
             excluded_commits: read_cut.clone(),
