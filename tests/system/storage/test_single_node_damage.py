@@ -4,6 +4,7 @@ import os
 import time
 from pathlib import Path
 
+import psycopg
 import pytest
 from support.cluster import get_node_paths, wait_until
 from support.connections import (
@@ -75,3 +76,41 @@ def test_single_node_answers_queries_after_damage_in_a_storage_log(
     wait_until(lambda: try_connect(cluster, 0))
     reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 15) == [(100,)]
+
+
+def start_with_lost_log_records(start_cluster, spawn_node):
+    """Return a connection to a node that has a damaged record in its storage log, and has lost the copy."""
+    cluster = start_cluster(node_count=1, memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, receipt bytea)")
+    writer, marker = connect_with_token(cluster, 0), os.urandom(32)
+    for index in range(100):
+        writer.execute("INSERT INTO sales VALUES (%s, %s)", [index, marker if index == 50 else b""])
+        writer.execute("CALL rumordb.wait_until_visible()")
+    time.sleep(3)  # The commit log releases the commits.
+    cluster.kill_nodes()
+    directory = Path(cluster.nodes[0]["data_directory"], "storage")
+    for path in directory.glob("*.copy"):
+        path.unlink()
+    paths = [path for path in directory.glob("*.log") if marker in path.read_bytes()]
+    if not paths:
+        pytest.skip("a checkpoint has replaced the storage log")
+    for path in paths:
+        path.write_bytes(path.read_bytes().replace(marker, bytes(len(marker))))
+    spawn_node(*get_node_paths(cluster, 0))
+    wait_until(lambda: try_connect(cluster, 0))
+    return connect_with_token(cluster, 0)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no copy of the record is left")
+def test_single_node_answers_queries_after_the_loss_of_a_log_record(start_cluster, spawn_node):
+    reader = start_with_lost_log_records(start_cluster, spawn_node)
+    assert fetch_rows_or_sqlstate(reader, "SELECT count(*) FROM sales") == [(100,)]
+
+
+def test_single_node_acknowledges_no_insert_that_it_cannot_read(start_cluster, spawn_node):
+    connection = start_with_lost_log_records(start_cluster, spawn_node)
+    if fetch_rows_or_sqlstate(connection, "SELECT count(*) FROM sales") == [(100,)]:
+        pytest.skip("the commit log had not released the damaged record")
+    with pytest.raises(psycopg.OperationalError, match="no query could read this write") as error:
+        connection.execute("INSERT INTO sales VALUES (100)")
+    assert error.value.sqlstate == "58R01"

@@ -263,6 +263,7 @@ impl Session {
         &mut self,
         mut request: CommitRequest,
     ) -> SqlResult<CommitReceipt> {
+        self.check_writes_become_readable()?;
         if request.mutations.iter().any(|mutation| mutation.schema.id == CATALOG_TABLE_ID) {
             Box::pin(self.wait_for_ddl_order(&mut request)).await?;
         }
@@ -279,6 +280,22 @@ impl Session {
             WriteOrder::Deferred
         };
         self.node.replication.commit_in_order(request, order).await
+    }
+
+    /// Fails if this is the only node of its cluster and is recovering, because no peer can refill it.
+    /// A store forwards its writes, so it keeps taking them.
+    fn check_writes_become_readable(&self) -> SqlResult<()> {
+        let replication = &self.node.replication;
+        if replication.is_ready()
+            || self.node.store.is_some()
+            || !matches!(replication.list_node_states()[..], [(_, NodeState::Recovering)])
+        {
+            return Ok(());
+        }
+        let message = "the only node of the cluster is recovering from a damaged or old disk, so no \
+                       query could read this write";
+        Err(SqlError::new(SqlState::DATA_UNAVAILABLE, message)
+            .with_hint("If the node stays in this state, restore a backup to a new cluster."))
     }
 
     /// Returns the commits of the token that this node lacks, and whose nodes are down.
