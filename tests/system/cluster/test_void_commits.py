@@ -283,6 +283,26 @@ def test_vacuum_erases_the_values_of_void_commits_from_the_log(start_cluster):
     assert find_files(cluster, secret) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table of void DDL is not swept")
+def test_vacuum_erases_the_writes_to_a_table_of_a_void_commit(start_cluster):
+    cluster, secret = start_cluster(memory_mib=256), os.urandom(32)
+    cluster.run_statements(CREATE_SALE_IDS)
+    isolated_writer, writer = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+    cluster.partition_nodes(0)
+    isolated_writer.execute("CREATE TABLE customers (id int PRIMARY KEY, secret bytea)")
+    pass_token(isolated_writer, writer)
+    writer.execute("INSERT INTO customers VALUES (1, %s)", [secret])
+    cluster.kill_nodes(0)
+    shutil.rmtree(cluster.nodes[0]["data_directory"])
+    cluster.heal_partition()
+    cluster.start_nodes()
+    connection, query = connect_with_token(cluster, 2), "SELECT kind FROM system.conflicts"
+    wait_until(lambda: fetch_rows_or_sqlstate(connection, query) == [("dropped_table",)], 60)
+    connection.execute("DELETE FROM system.conflicts")
+    run_vacuum(connection)
+    assert find_files(cluster, secret) == []
+
+
 def test_discard_of_void_commits_keeps_valid_ones_and_refuses_bad_calls(start_cluster):
     cluster = start_cluster(memory_mib=256)
     cluster.run_statements("CREATE TABLE customers (id int PRIMARY KEY)")

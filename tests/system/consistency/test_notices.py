@@ -68,6 +68,20 @@ def test_notice_of_a_restarted_node_has_a_time(start_cluster, spawn_node, writer
     assert "since 1970" not in notice
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no commit of n2 bounds the time")
+def test_notice_about_an_idle_node_has_a_time_after_a_restart(start_cluster, spawn_node):
+    """n2 has never taken a write, and is down while n1 restarts."""
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements(CREATE_SALE_IDS, index=1)
+    cluster.kill_nodes(1, 2)
+    spawn_node(*get_node_paths(cluster, 1))
+    wait_until(lambda: is_ready(cluster.nodes[1]) and count_nodes(cluster, 1, "down") == 1)
+    reader = connect_with_token(cluster, 1)
+    notice_times = collect_notice_times(reader)
+    wait_until(lambda: fetch_rows(reader, "TABLE sales") == [] and notice_times)
+    assert min(notice_times).year > 1970
+
+
 @CLOCK_CORRECTIONS
 def test_notice_time_precedes_a_missing_write_after_a_clock_was_corrected(
     start_cluster, offset_seconds, fault

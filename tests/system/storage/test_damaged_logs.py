@@ -117,6 +117,15 @@ def test_damaged_commit_log_of_a_single_node_hides_no_stored_rows(start_cluster)
 
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_damaged_commit_logs_hide_no_rows_that_were_just_published(start_cluster, node_count):
+    check_published_rows_survive_damaged_logs(start_cluster, node_count, [])
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="last_checkpoint is not synchronized")
+def test_damaged_commit_logs_hide_no_published_rows_after_a_power_loss(start_cluster):
+    check_published_rows_survive_damaged_logs(start_cluster, 3, ["last_checkpoint"])
+
+
+def check_published_rows_survive_damaged_logs(start_cluster, node_count, lost_file_names):
     cluster = start_cluster(node_count=node_count, memory_mib=256)
     cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
     writer = connect_with_token(cluster, 0)
@@ -126,6 +135,8 @@ def test_damaged_commit_logs_hide_no_rows_that_were_just_published(start_cluster
     cluster.kill_nodes()
     for index in range(node_count):
         zero_end_of_commit_log(cluster, index)
+        for name in lost_file_names:
+            next(Path(cluster.nodes[index]["data_directory"]).rglob(name)).write_bytes(b"")
     cluster.start_nodes()
     reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"
     assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 20) == [(100,)]
