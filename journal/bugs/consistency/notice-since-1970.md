@@ -13,4 +13,4 @@ The newest one was rejected, because it is more likely to follow a fast clock. N
 **Still open, not tried.** The notice about another node that has no readable commit names 1970 if that node has not reported since the reader's node started. The commits of other nodes are
 no bound for it. A stored wall-clock time would be one, and would change the format of the commit log.
 
-**Test.** `test_notice_of_a_restarted_node_has_a_time` in `consistency/test_notices.py`.
+**Test.** `test_notice_of_a_restarted_node_has_a_time` in `consistency/test_notices.py`. `test_notice_about_an_idle_node_has_a_time_after_a_restart` is an expected failure.

@@ -34,6 +34,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [A pause of 5 s failed an open transaction](paused-transaction-loses-its-cut.md)
 - [The policy of one of two equal creations expired the rows of the other](policy-of-a-concurrent-create-table.md)
 - [A query of a replicated table failed when its node started a repair](query-at-the-start-of-a-repair.md)
+- [VACUUM failed on a damaged page of one replica](vacuum-met-a-damaged-page.md)
 - [A node that missed an erasure fails queries while it catches up](query-refused-after-missed-erasure.md)
 - [One irreparable segment stopped the repair of all others](repair-stops-at-one-segment.md)
 - [The recycle bin lost a table while logs awaited their removal](recycle-bin-purged-for-transient-files.md)
@@ -51,6 +52,7 @@ These entries cover retention, erasure, and full, hung or damaged disks.
 - [VACUUM does not return after many dropped tables](vacuum-after-many-dropped-tables.md)
 - [VACUUM does not return beside frequent expiries](vacuum-beside-frequent-expiries.md)
 - [VACUUM warns beside steady inserts on a small disk](vacuum-beside-inserts-on-a-small-disk.md)
+- [An ordinary merge used the disk reserve](merge-used-the-reserve.md)
 - [VACUUM fills a disk with copies of expired rows](vacuum-copies-expired-rows.md)
 - [`VACUUM` takes the answer of an added node for that of an unreachable one](vacuum-counts-an-added-node.md)
 - [VACUUM fails while reclamation pauses](vacuum-during-a-pause-of-reclamation.md)

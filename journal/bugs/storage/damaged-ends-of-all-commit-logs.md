@@ -17,6 +17,7 @@ written to the file `last_checkpoint`, in place, before queries see it.
 | Synchronize that file | It shares its thread with the commits, which would wait for a second fsync at each checkpoint. |
 
 **What remains.** A power loss at all nodes, together with damage to the synchronized end of each log, can still make the commits of the last second void. They are listed.
+`test_damaged_commit_logs_hide_no_published_rows_after_a_power_loss` is an expected failure.
 
 **Cost.** One small file is replaced each second while the frontier changes, and each checkpoint is encoded and written once more.
 

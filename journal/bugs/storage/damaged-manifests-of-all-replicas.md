@@ -11,6 +11,15 @@
 **What failed.** A whole copy of the manifest doubled the space of the small segments inside it, which `each_deletion_keeps_a_few_bytes_after_its_row_has_expired` refused.
 
 **What remains.** Damage in a commit index, in several blocks of the manifest or in the footer of the same segment on all three replicas is still not combined.
+No fix was built for these, and they are not all impossible. By reasoning:
+
+| damage on all three replicas | why the present files do not suffice | what a fix needs |
+| --- | --- | --- |
+| a commit index | Replicas exchange values by commit and ordinal, which only this index maps to rows. | Pulls of the commits in its intact pages, or a parity in each segment. |
+| a footer | It has the only offsets, encodings and checksums of the pages. | A second footer or a parity, in a new segment format. |
+| several blocks of a manifest | One parity block restores one block. | A code with more parity blocks. The whole copy above failed on space. |
+
+Each replica merges its segments on its own, so their files differ, and one cannot supply the bytes of another.
 
 **Cost.** About 4 KiB and three more synchronizations for each checkpoint.
 

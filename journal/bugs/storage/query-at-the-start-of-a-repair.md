@@ -14,6 +14,6 @@ The scan of a rewrite always runs as a task, which can move to another replica.
 **Cost.** The second attempt waits for the repair, as a new query does. A rewrite of a replicated table reads it at another node.
 
 **What remains.** A statement that has already returned or written rows still fails, without an effect.
-A `VACUUM FULL` whose own scan makes a node start a repair can fail with `58R01` and without an effect, because its commit needs every node. That was seen with a hash-distributed table.
+A `VACUUM FULL` whose own scan makes a node start a repair [waits for that](vacuum-met-a-damaged-page.md).
 
 **Tests.** `storage/test_reads_during_a_repair.py`, which failed in 5 of 6 runs without the fix, because a query must meet one of its four repairs, and `test_rewrite_reads_a_damaged_page_at_another_replica`.

@@ -21,5 +21,11 @@ log too, which look like a torn write.
 **Cost.** A cluster of one node, and a store, write each record twice. The copy is not synchronized and ends with the next checkpoint, so most of it never reaches the disk.
 
 **What remains.** The node still stays `recovering` if the copy lacks the record too: after a second fault, such as a power loss, or on a nearly full disk.
+The commit log has released those commits, so no file has their values, and no fix can return them. An answer without them would silently omit acknowledged rows.
+After a power loss, only a second fsync for each record would keep the copy. On a nearly full disk, keeping it would take the space of the reserve. Neither was built.
 
-**Test.** `test_single_node_repairs_its_manifest`, and `test_single_node_answers_queries_after_damage_in_a_storage_log`.
+**A second fix.** In that state the node acknowledged inserts that no query could read, and that the restore of a backup then lost. The only node of a cluster now refuses commits with `58R01` while it is `recovering`.
+That includes the moment in which it refills a replica from its commit log. A store is exempt, because it forwards its writes.
+
+**Test.** `test_single_node_repairs_its_manifest`, `test_single_node_answers_queries_after_damage_in_a_storage_log` and `test_single_node_acknowledges_no_insert_that_it_cannot_read`.
+`test_single_node_answers_queries_after_the_loss_of_a_log_record` is an expected failure.

@@ -11,8 +11,8 @@
 That first fix merged the blocks of all logs at once, and accepted a merge that left half of the reserve. Another independent test (by a model) showed that 70 MB of blocks beside 80 MiB of free space then made inserts fail with `53100`,
 and that `VACUUM` still timed out with 60 MiB. This merge now leaves the whole reserve and a quarter more. If all logs do not fit, it takes the oldest, whose removal makes room for the next.
 
-**Open.** Inserts still failed in 1 of 9 runs on an overloaded machine, against 3 of 4 before. The probable cause is an ordinary merge of the remaining blocks or of the new segments, because `check_merge_space` leaves only half of the reserve.
-A stricter limit for all merges was not tried. That case of the test is an expected failure.
+Inserts still failed in 1 of 9 runs on an overloaded machine, against 3 of 4 before. The probable cause is an ordinary merge of the remaining blocks or of the new segments, because `check_merge_space` leaves only half of the reserve.
+[A later fix](merge-used-the-reserve.md) limits those merges too.
 
 **Cost.** One early, smaller merge for each table that is being loaded, or one for each log on a nearly full disk.
 

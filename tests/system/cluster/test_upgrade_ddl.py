@@ -14,7 +14,9 @@ from support.renames import (
     DROP_OLD_ORDERS,
     FILLED_ROTATION_SETUP,
     LATE_ROW_CONFLICTS,
+    PUBLICATION,
     ROTATION,
+    STAGING_SETUP,
 )
 from support.upgrades import (
     COMMIT_629D09A,
@@ -327,3 +329,18 @@ def test_table_copies_during_an_upgrade_leave_equal_replicas(start_cluster, inde
     upgrade_nodes(cluster, 1, 2)
     assert_rows_at_all_nodes(cluster, query, [(5000, 2)])
     assert_rows_at_all_nodes(cluster, "TABLE system.conflicts", [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.2.0 lists no late write")
+@pytest.mark.upgrade
+def test_deletion_at_an_older_node_lists_concurrently_published_rows(start_cluster):
+    """Only n0 is upgraded, so the publication and the deletion cannot see each other."""
+    cluster = start_previous_cluster(start_cluster, STAGING_SETUP, release=RELEASE_0_2)
+    upgrade_nodes(cluster, 0)
+    connect_with_token(cluster, 0).execute(PUBLICATION)
+    connect_with_token(cluster, 1).execute("DELETE FROM staging")
+    upgrade_nodes(cluster, 1, 2)
+    reader = connect_with_token(cluster, 0)
+    wait_for_equal_digests(reader)
+    is_listed = ("late_write", {"cents": 200}) in fetch_lost_values(reader)
+    assert is_listed or fetch_rows(reader, "TABLE prices") == [(200,)]

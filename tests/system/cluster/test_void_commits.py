@@ -298,9 +298,10 @@ def test_vacuum_erases_the_writes_to_a_table_of_a_void_commit(start_cluster):
     cluster.start_nodes()
     connection, query = connect_with_token(cluster, 2), "SELECT kind FROM system.conflicts"
     wait_until(lambda: fetch_rows_or_sqlstate(connection, query) == [("dropped_table",)], 60)
-    connection.execute("DELETE FROM system.conflicts")
-    run_vacuum(connection)
-    assert find_files(cluster, secret) == []
+    for _ in range(2):  # The first VACUUM can list the conflict again.
+        connection.execute("DELETE FROM system.conflicts")
+        warnings = run_vacuum(connection, "VACUUM FULL sales")
+    assert (warnings, find_files(cluster, secret)) == ([], [])
 
 
 def test_discard_of_void_commits_keeps_valid_ones_and_refuses_bad_calls(start_cluster):

@@ -22,18 +22,22 @@ def count_log_mib(cluster):
 
 
 @pytest.mark.load_sensitive
-@pytest.mark.parametrize("free_mib", [160, 240], ids=["nearly_full", "control"])
+@pytest.mark.parametrize("free_mib", [85, 160], ids=["nearly_full", "control"])
 def test_merge_after_a_load_refuses_no_insert(small_cluster, free_mib):
-    """A copy of the 70 MB of blocks would leave about 20 MiB, and the reserve is 32 MiB."""
+    """A copy of the 70 MB of blocks would leave about 15 MiB, and the reserve is 32 MiB."""
     small_cluster.run_statements(
         "CREATE TABLE uploads (id int PRIMARY KEY, data bytea)",
         "CREATE TABLE sales (id int PRIMARY KEY)",
     )
-    limit_free_space(small_cluster, free_mib)
     writer = small_cluster.connect()
     for row_id in range(ROW_COUNT):
         time.sleep(0.008)
         writer.execute("INSERT INTO uploads VALUES (%s, %s)", [row_id, os.urandom(100 << 10)])
+    # No merge runs while the free space changes.
+    small_cluster.kill_nodes()
+    limit_free_space(small_cluster, free_mib)
+    small_cluster.start_nodes()
+    writer = small_cluster.connect()
     deadline = time.monotonic() + 240
     for row_id in itertools.count():
         assert capture_error(writer, f"INSERT INTO sales VALUES ({row_id})") is None

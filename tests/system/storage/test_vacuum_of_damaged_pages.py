@@ -57,4 +57,5 @@ def test_vacuum_reports_a_page_that_no_replica_can_read(start_cluster):
 )
 def test_scan_of_a_replicated_table_continues_after_it_has_returned_rows(start_cluster):
     cluster = start_with_damaged_page(start_cluster, [0], False, "DISTRIBUTED REPLICATED")
-    assert len(connect_with_token(cluster, 0).execute("TABLE files").fetchall()) == ROW_COUNT
+    query = "SELECT repeat(payload::text, 4) FROM files"
+    assert len(connect_with_token(cluster, 0).execute(query).fetchall()) == ROW_COUNT
