@@ -120,7 +120,9 @@ def test_damaged_commit_logs_hide_no_rows_that_were_just_published(start_cluster
     check_published_rows_survive_damaged_logs(start_cluster, node_count, [])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="last_checkpoint is not synchronized")
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="last_checkpoint is not synchronized"
+)
 def test_damaged_commit_logs_hide_no_published_rows_after_a_power_loss(start_cluster):
     check_published_rows_survive_damaged_logs(start_cluster, 3, ["last_checkpoint"])
 
