@@ -45,4 +45,4 @@ Each minute had 180 queries. The first two ran without writes and beside the ref
 | the third, under writes and 100 s after the restart | 5.7 s | 1 | within a minute of the phase's end |
 
 So this overload now ends with its cause, but three dashboards a second still are one. The kind `category` was the slowest, with medians of 7 to 22 s in the second minute. Alone, nine in ten of its tasks ended within
-0.14 s, and those of the partition with the refilling replica took 1.5 to 14 s. A `basket` reserves 4 bytes for each row of a segment, or 13 MB, to look up ten keys.
+0.14 s, and those of the partition with the refilling replica took 1.5 to 14 s. A `basket` [reserved 4 bytes for each row of a segment](../bugs/limits/join-of-few-rows-reserved-whole-segments.md), or 13 MB, to look up ten keys.

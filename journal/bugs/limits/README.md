@@ -16,6 +16,7 @@ These entries cover memory, timeouts, and the sizes of statements and of the cat
 - [Idle HTTP connections made a node refuse writes](idle-http-connections.md)
 - [Resident memory that no query held](idle-resident-memory.md)
 - [The join order of a few coordinators built a second view on all nodes](join-order-of-a-few-coordinators-built-a-second-view.md)
+- [A join of ten sales reserved 4 bytes for each row of their segments](join-of-few-rows-reserved-whole-segments.md)
 - [A join repeated the long values of a small table for a whole vector](join-repeated-long-values.md)
 - [After a crash, each join made all owners scan the dimension](joins-after-a-crash-each-scanned-the-dimension.md)
 - [A `CUBE` of 12 keys took a node past twice its memory limit](large-cube.md)

@@ -21,7 +21,7 @@ use crate::scan::{Domain, Encoding, EntryCodes, IntegerExpression, SegmentScan};
 use crate::specification::{Dimension, Lookup, LookupMethod, fits_64_bits, parse_lookup_column};
 
 const PURPOSE: &str = "distinct keys of a lookup";
-/// A derived dictionary is used if at least this fraction of the rows is selected, as a divisor.
+/// A derived dictionary, or a code for each row, is used if at least this fraction of the rows is selected, as a divisor.
 const MIN_SELECTED_ROW_DIVISOR: usize = 16;
 /// An entry, of which a merged dictionary removes most, costs about as much as scanning this many rows.
 const SCANNED_ROWS_PER_ENTRY: usize = 3;
@@ -149,8 +149,7 @@ impl SegmentKeys {
     ) -> SqlResult<Self> {
         let lookup = &scan.program.lookups[lookup_index];
         let mut groups = GroupTable::new(lookup.keys.len());
-        let code_byte_count = 4 * scan.segment.get_row_count();
-        let reservation = reserve_memory(pool, PURPOSE, code_byte_count)?;
+        let reservation = reserve_memory(pool, PURPOSE, 0)?;
         let (mut rows, mut ids) = (Vec::<u32>::new(), Vec::new());
         scan.visit_vectors(lookup.preceding_steps.clone(), |reader| {
             let keys = IntegerExpression::evaluate_all(&lookup.keys, reader)?;
@@ -158,20 +157,31 @@ impl SegmentKeys {
             rows.extend_from_slice(&reader.list_rows());
             // Sorting the keys needs as much memory as their table.
             reservation
-                .try_resize(code_byte_count + 12 * rows.len() + 2 * groups.get_byte_count())
+                .try_resize(12 * rows.len() + 2 * groups.get_byte_count())
                 .map_err(convert_error)
         })
         .await?;
         let columns = convert_key_columns(&lookup.keys, &groups.read_keys())?;
         let SortedEntries { entries, codes, has_null_entry } =
             SortedEntries::sort_keys(dimension, &columns, &ids)?;
-        // The pages of this allocation that have no selected row are never touched.
-        let mut row_codes = vec![0; scan.segment.get_row_count()];
-        rows.into_iter().zip(codes).for_each(|(row, code)| row_codes[row as usize] = code);
+        let row_count = scan.segment.get_row_count();
+        let is_sparse = rows.len() * MIN_SELECTED_ROW_DIVISOR < row_count;
+        let code_byte_count = if is_sparse { 8 * rows.len() } else { 4 * row_count };
+        reservation.try_grow(code_byte_count).map_err(convert_error)?;
+        let pairs = rows.into_iter().zip(codes);
+        let codes = if is_sparse {
+            // Batches have no particular order.
+            let (rows, codes): (Vec<_>, Vec<_>) = pairs.sorted_unstable().unzip();
+            EntryCodes::Sparse { rows: rows.into(), codes: codes.into() }
+        } else {
+            let mut row_codes = vec![0; row_count];
+            pairs.for_each(|(row, code)| row_codes[row as usize] = code);
+            EntryCodes::Computed(row_codes.into())
+        };
         reservation.resize(code_byte_count + 24 * entries.get_count());
         Ok(Self {
             reservation: Some(reservation),
-            codes: EntryCodes::Computed(row_codes.into()),
+            codes,
             has_null_entry,
             entries,
             merged: None,

@@ -55,6 +55,8 @@ pub(crate) enum EntryCodes {
     Chained(usize, IntegerVector),
     /// One code for each of the ascending `rows`, which are the only ones that are scanned.
     Listed { rows: ScalarBuffer<u32>, codes: ScalarBuffer<u32> },
+    /// One code for each of the ascending `rows`, which are those that pass the preceding steps.
+    Sparse { rows: ScalarBuffer<u32>, codes: ScalarBuffer<u32> },
     /// Each row is an entry.
     RowIndices,
 }
@@ -113,6 +115,7 @@ impl LookupTable {
         let (entry_count, match_count) = (entries.len(), count_set_bits(&entries));
         let code_byte_count = match &codes {
             EntryCodes::Computed(codes) => 4 * codes.len(),
+            EntryCodes::Sparse { codes, .. } => 8 * codes.len(),
             EntryCodes::Chained(_, codes) => codes.get_byte_count(),
             _ => 0,
         };

@@ -221,7 +221,7 @@ impl VectorReader<'_> {
     fn read_entry_codes(&mut self, lookup: usize) -> SqlResult<ScalarBuffer<u32>> {
         match (&self.scan.get_lookup_table(lookup)?.codes, &self.selection) {
             (EntryCodes::Stored(index, domain), _) => self.read_codes(*index, domain),
-            (EntryCodes::Listed { rows, codes }, _) => {
+            (EntryCodes::Listed { rows, codes } | EntryCodes::Sparse { rows, codes }, _) => {
                 Ok(select_codes(rows, codes, &self.list_rows()).into())
             }
             (EntryCodes::RowIndices, _) => Ok(self.list_rows()),
