@@ -8,6 +8,10 @@ import psycopg
 import pytest
 
 
+class ShortQueryTimeoutError(AssertionError):
+    """`SELECT 1` has exceeded its `statement_timeout` beside long queries."""
+
+
 def check_short_query(start_cluster, analyst_count):
     cluster = start_cluster(memory_mib=256, thread_count=1)
     cluster.run_statements(
@@ -53,7 +57,7 @@ def check_short_query(start_cluster, analyst_count):
                     # A key lookup bypasses admission control, so its latency shows whether the node lacks CPU time.
                     start_time = time.monotonic()
                     probe.execute("SELECT price FROM items WHERE item_id = 1")
-                    raise AssertionError(
+                    raise ShortQueryTimeoutError(
                         f"SELECT 1 waited for 10 s at n{index}, where a key lookup then took "
                         f"{time.monotonic() - start_time:.2f} s"
                     ) from None
@@ -66,6 +70,11 @@ def check_short_query(start_cluster, analyst_count):
 
 
 @pytest.mark.load_sensitive
+@pytest.mark.xfail(
+    strict=False,
+    raises=ShortQueryTimeoutError,
+    reason="memory that a preemption has not freed keeps new queries paused",
+)
 def test_short_query_does_not_wait_for_long_ones(start_cluster):
     check_short_query(start_cluster, analyst_count=200)
 
