@@ -29,4 +29,11 @@ impl QueryUsage {
         }
         totals.into_iter().collect()
     }
+
+    /// Returns the node of each accepted attempt of the stage that precedes the last one.
+    #[cfg(test)]
+    pub(crate) fn list_last_worker_nodes(&self) -> Vec<NodeId> {
+        let stages = self.metrics.last().unwrap().get_metrics().stages;
+        stages[stages.len() - 2].completions.iter().map(|completion| completion.node).collect()
+    }
 }

@@ -65,7 +65,8 @@ def fetch_value(connection, query, parameters=None):
 def read_process_file(process_id, name):
     """Return the text of /proc/`process_id`/`name`, or "" if the process has exited."""
     try:
-        return Path(f"/proc/{process_id}/{name}").read_text()
+        # A reused process id can belong to a program whose name or arguments are not UTF-8.
+        return Path(f"/proc/{process_id}/{name}").read_text(errors="replace")
     except OSError:
         return ""
 

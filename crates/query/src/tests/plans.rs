@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use chrono::DateTime;
 use itertools::Itertools;
@@ -173,8 +174,17 @@ async fn join_order_does_not_depend_on_the_written_order() {
 async fn skew_handling_balances_bytes_and_the_combiner_reduces_them() {
     let fixture = Fixture::start(9, THRESHOLDS, generate_tables(60)).await;
     let measure_bytes = async |sql, settings| {
-        let request = QueryRequest { settings, ..QueryRequest::default() };
-        let mut nodes = fixture.run_request(sql, request).await.unwrap().1.list_nodes();
+        // The tasks of a slow node move to others, which then receive two shares of the shuffle.
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let mut nodes = loop {
+            let request = QueryRequest { settings, ..QueryRequest::default() };
+            let (_, usage) = fixture.run_request(sql, request).await.unwrap();
+            let task_nodes = usage.list_last_worker_nodes();
+            if task_nodes.iter().all_unique() {
+                break usage.list_nodes();
+            }
+            assert!(Instant::now() < deadline, "tasks of {sql} share a node: {task_nodes:?}");
+        };
         // The coordinator relays exchanges that are as small as these.
         nodes.remove(fixture.choose_coordinator(sql));
         let byte_counts = nodes.iter().map(|node| node.1.bytes_received as f64).collect_vec();

@@ -1,5 +1,7 @@
 //! Each way to end a query frees it on every node.
 
+use std::time::Duration;
+
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, NoTls};
 
@@ -22,20 +24,37 @@ async fn connect_analyst(cluster: &Cluster, index: usize) -> Client {
     client
 }
 
+/// Calls `start_query`, which starts a query at n1, until one holds memory on all nodes. Returns its last result.
+///
+/// A node that is slow at the start of a query loses its tasks to the others, and gets none back.
+async fn start_on_all_nodes<T>(operator: &Client, mut start_query: impl AsyncFnMut() -> T) -> T {
+    for timeout in [10, 10, 20, 20, 30, 60].map(Duration::from_secs) {
+        let query = start_query().await;
+        let wait_for_memory = wait_for_lines(operator, BUSY_NODE_COUNT, &["3"]);
+        if tokio::time::timeout(timeout, wait_for_memory).await.is_ok() {
+            return query;
+        }
+        query_rows(operator, "DELETE FROM system.queries WHERE node = 'n1'").await;
+        wait_until_released(operator).await;
+    }
+    panic!("no execution of the query has held memory on all 3 nodes");
+}
+
 #[tokio::test]
 async fn cancel_request_deletion_and_timeout_free_a_running_query() {
     let cluster = Cluster::start(3, 3).await;
     let operator = create_numbers(&cluster).await;
 
-    let client = connect_analyst(&cluster, 1).await;
-    let (cancel_token, query) = (client.cancel_token(), start_endless_query(client));
-    wait_for_lines(&operator, BUSY_NODE_COUNT, &["3"]).await;
+    let start_query = async || {
+        let client = connect_analyst(&cluster, 1).await;
+        (client.cancel_token(), start_endless_query(client))
+    };
+    let (cancel_token, query) = start_on_all_nodes(&operator, start_query).await;
     cancel_token.cancel_query(NoTls).await.unwrap();
     assert_eq!(query.await.unwrap(), "57014");
     wait_until_released(&operator).await;
 
-    let query = start_endless_query(connect_analyst(&cluster, 1).await);
-    wait_for_lines(&operator, BUSY_NODE_COUNT, &["3"]).await;
+    let (_, query) = start_on_all_nodes(&operator, start_query).await;
     let sql = "SELECT node, user_name, left(query, 11) FROM system.queries ORDER BY started_at";
     let expected = ["n1|rumordb|SELECT coun", "n0|rumordb|SELECT node"];
     assert_eq!(query_lines(&operator, sql).await, expected);
@@ -55,11 +74,13 @@ async fn disconnect_frees_a_running_query() {
     let cluster = Cluster::start(3, 3).await;
     let operator = create_numbers(&cluster).await;
     let dsn = cluster.get_node(1).dsn;
-    let (client, connection) = tokio_postgres::connect(&dsn, NoTls).await.unwrap();
-    let connection = tokio::spawn(connection);
-    query_rows(&client, "SET rumordb.join_strategy = broadcast").await;
-    let query = start_endless_query(client);
-    wait_for_lines(&operator, BUSY_NODE_COUNT, &["3"]).await;
+    let start_query = async || {
+        let (client, connection) = tokio_postgres::connect(&dsn, NoTls).await.unwrap();
+        let connection = tokio::spawn(connection);
+        query_rows(&client, "SET rumordb.join_strategy = broadcast").await;
+        (start_endless_query(client), connection)
+    };
+    let (query, connection) = start_on_all_nodes(&operator, start_query).await;
     query.abort();
     connection.abort();
     wait_until_released(&operator).await;
@@ -71,18 +92,23 @@ async fn query_whose_client_does_not_read_is_freed_too() {
     let operator = create_numbers(&cluster).await;
     let sql = format!("SELECT a.id, b.id, c.id, d.id FROM {FOUR_TABLES}");
 
-    let client = connect_analyst(&cluster, 1).await;
-    query_rows(&client, &format!("BEGIN; DECLARE result CURSOR FOR {sql}; FETCH 1 FROM result"))
-        .await;
-    wait_for_lines(&operator, BUSY_NODE_COUNT, &["3"]).await;
+    let open_cursor = async || {
+        let client = connect_analyst(&cluster, 1).await;
+        let script = format!("BEGIN; DECLARE result CURSOR FOR {sql}; FETCH 1 FROM result");
+        query_rows(&client, &script).await;
+        client
+    };
+    let client = start_on_all_nodes(&operator, open_cursor).await;
     query_rows(&operator, "DELETE FROM system.queries WHERE node = 'n1'").await;
     wait_until_released(&operator).await;
     assert_eq!(query_outcome(&client, "FETCH ALL FROM result").await, "57014");
 
-    let client = connect_analyst(&cluster, 1).await;
-    query_rows(&client, "SET statement_timeout = '10s'").await;
-    let _unread_rows = client.simple_query_raw(&sql).await.unwrap();
-    wait_for_lines(&operator, BUSY_NODE_COUNT, &["3"]).await;
+    let start_query = async || {
+        let client = connect_analyst(&cluster, 1).await;
+        query_rows(&client, "SET statement_timeout = '10s'").await;
+        (client.simple_query_raw(&sql).await.unwrap(), client)
+    };
+    let (_unread_rows, _client) = start_on_all_nodes(&operator, start_query).await;
     wait_until_released(&operator).await;
 }
 
