@@ -39,6 +39,8 @@ enum Request {
     Renew(u64),
     /// Ends the lease for good, and with it the mirroring of the commit. That applies if a node already has it.
     Revoke(u64),
+    /// Removes the fences with these guard ids, whose commit was never requested, and adds another.
+    Replace(Vec<u64>, FenceScope),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -107,7 +109,9 @@ pub struct WriteGuard {
 /// A fence at all nodes that have answered. Dropping it removes it, unless its copy may have committed.
 pub struct Fence {
     maintenance: Arc<Maintenance>,
-    guard_id: u64,
+    scope: FenceScope,
+    /// The guard ids of the fences that it has replaced.
+    former_guard_ids: Vec<u64>,
     start_time: Instant,
     commit_state: CommitState,
     /// Whether every node has answered.
@@ -210,21 +214,32 @@ impl WriteGuard {
 
     /// Puts a fence around `ids` for the transaction of this guard, whose commit ends `generation`.
     pub async fn add_fence(&self, ids: Vec<TableId>, generation: TableId) -> Fence {
-        let (maintenance, replication) = (&self.maintenance, &self.maintenance.replication);
+        let node = self.maintenance.replication.get_network().get_node_id();
         let mut fence = Fence {
-            maintenance: maintenance.clone(),
-            guard_id: self.id,
+            maintenance: self.maintenance.clone(),
+            scope: FenceScope { guard_id: self.id, node, ids, generation },
+            former_guard_ids: Vec::new(),
             start_time: Instant::now(),
             commit_state: CommitState::NotRequested,
             is_complete: false,
             is_contended: false,
         };
-        let node = replication.get_network().get_node_id();
-        let request = Request::Add(FenceScope { guard_id: self.id, node, ids, generation });
-        let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
-        fence.is_complete = answers.len() >= replication.list_node_states().len();
-        fence.is_contended = answers.iter().any(|(_, is_drained)| !is_drained);
+        fence.request_addition(Request::Add(fence.scope.clone())).await;
         fence
+    }
+
+    /// Adds `fence` again before the request of its commit. The guard gets the random `new_id`, because a
+    /// node may still revoke the former one. Writes can have passed between the two fences.
+    pub async fn replace_fence(&mut self, fence: &mut Fence, new_id: u64) {
+        {
+            let guarded_ids = &mut self.maintenance.fences.state.lock().guarded_ids;
+            let ids = guarded_ids.remove(&self.id).unwrap_or_default();
+            guarded_ids.insert(new_id, ids);
+        }
+        fence.former_guard_ids.push(self.id);
+        (self.id, fence.scope.guard_id, fence.start_time) = (new_id, new_id, Instant::now());
+        let request = Request::Replace(fence.former_guard_ids.clone(), fence.scope.clone());
+        fence.request_addition(request).await;
     }
 }
 
@@ -235,10 +250,18 @@ impl Drop for WriteGuard {
 }
 
 impl Fence {
+    /// Sends `request`, which adds this fence, to all nodes, and records their answers.
+    async fn request_addition(&mut self, request: Request) {
+        let replication = &self.maintenance.replication;
+        let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
+        self.is_complete = answers.len() >= replication.list_node_states().len();
+        self.is_contended = answers.iter().any(|(_, is_drained)| !is_drained);
+    }
+
     /// Starts its lease again at all nodes. A pause of this node, or the restart of another, can have ended it.
     pub async fn renew_lease(&mut self) -> Renewal {
         let (replication, start_time) = (&self.maintenance.replication, Instant::now());
-        let request = Request::Renew(self.guard_id);
+        let request = Request::Renew(self.scope.guard_id);
         let answers = SERVICE.call_all_nodes::<bool>(replication, request).await;
         if answers.iter().any(|(_, is_renewed)| !is_renewed) {
             Renewal::Refused
@@ -270,7 +293,7 @@ impl Fence {
     /// other nodes can decide its outcome. Without `needs_mirror`, an isolated node commits it nevertheless.
     pub fn announce_commit(&mut self, request: &mut CommitRequest, needs_mirror: bool) {
         self.commit_state = CommitState::Requested;
-        request.fence = Some(CommitFence { id: self.guard_id, needs_mirror });
+        request.fence = Some(CommitFence { id: self.scope.guard_id, needs_mirror });
     }
 
     /// Records that the copy is in the catalog of this node. Returns whether no node can have left the fence.
@@ -285,11 +308,11 @@ impl Fence {
 impl Drop for Fence {
     fn drop(&mut self) {
         if self.commit_state != CommitState::Requested {
-            self.maintenance.remove_fence(self.guard_id);
+            self.maintenance.remove_fence(self.scope.guard_id);
         }
         let request = match self.commit_state {
-            CommitState::NotRequested => Request::Remove(self.guard_id),
-            CommitState::Requested => Request::Revoke(self.guard_id),
+            CommitState::NotRequested => Request::Remove(self.scope.guard_id),
+            CommitState::Requested => Request::Revoke(self.scope.guard_id),
             CommitState::Committed => return,
         };
         let replication = self.maintenance.replication.clone();
@@ -305,6 +328,10 @@ pub fn register_service(maintenance: &Arc<Maintenance>) {
 async fn answer_request(maintenance: Arc<Maintenance>, request: Request) -> SqlResult<Bytes> {
     Ok(match request {
         Request::Add(scope) => encode_message(&SqlResult::Ok(maintenance.add_fence(scope).await)),
+        Request::Replace(former_guard_ids, scope) => {
+            former_guard_ids.into_iter().for_each(|guard_id| maintenance.remove_fence(guard_id));
+            encode_message(&SqlResult::Ok(maintenance.add_fence(scope).await))
+        }
         Request::Renew(guard_id) => encode_message(&maintenance.renew_fence(guard_id).await),
         Request::Revoke(guard_id) => {
             maintenance.revoke_fence(guard_id);

@@ -41,7 +41,7 @@ pub struct CommitRequest {
 pub struct CommitFence {
     /// A mirror refuses the commit unless [`crate::Replication::set_fence_admission`] has admitted this id.
     pub id: u64,
-    /// Whether the commit also fails if no mirror answers. Otherwise an isolated node acknowledges it.
+    /// Whether the commit also fails if no mirror admits it. Otherwise an isolated node acknowledges it.
     pub needs_mirror: bool,
 }
 

@@ -6,11 +6,12 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
-from support.cluster import fetch_rows
+from support.cluster import fetch_rows, wait_until
 from support.connections import capture_error
 from support.disk_faults import freeze_disk, needs_loop_devices
 from support.large_writes import connect_client, publish_writes
 from support.network_faults import delay_region_links
+from support.node_states import wait_for_down_nodes
 
 ROUND_TRIP_SECONDS = 0.2
 
@@ -37,3 +38,28 @@ def test_insert_beside_a_copying_node_with_a_hung_disk_stays(
         publish_writes(migrator, writer)
         assert fetch_rows(writer, "SELECT kind FROM system.conflicts") == []
         assert fetch_rows(writer, "SELECT id FROM sales") == [(1,)]
+
+
+@needs_loop_devices
+def test_insert_after_a_copy_whose_only_mirror_has_a_hung_disk_stays(start_cluster, mount_disk):
+    cluster = start_cluster(2, memory_mib=256)
+    directory = mount_disk(cluster, 1)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, quantity int)")
+    migrator, writer = connect_client(cluster, 0), connect_client(cluster, 0)
+    fence_path = Path(cluster.nodes[0]["data_directory"], "fences")
+    wait_for_down_nodes(migrator, 0)
+    with delay_region_links(cluster, 2 * ROUND_TRIP_SECONDS), ThreadPoolExecutor() as pool:
+        copy = pool.submit(capture_error, migrator, "ALTER TABLE sales ALTER quantity SET NOT NULL")
+        while not fence_path.exists() and not copy.done():
+            time.sleep(0.002)
+        # n1 stores its fence half a round trip after n0, and receives the commit one round trip later.
+        time.sleep(2 * ROUND_TRIP_SECONDS)
+        with freeze_disk(directory):
+            copy.result()
+            writer.execute("INSERT INTO sales VALUES (1, 1)")
+    wait_for_down_nodes(writer, 0)
+    # A copy waits until each commit that any node reports is stable.
+    wait_until(lambda: not capture_error(migrator, "VACUUM FULL sales"), 120)
+    publish_writes(migrator, writer)
+    assert fetch_rows(writer, "SELECT kind FROM system.conflicts") == []
+    assert fetch_rows(writer, "SELECT id FROM sales") == [(1,)]

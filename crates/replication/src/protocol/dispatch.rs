@@ -256,21 +256,24 @@ impl Protocol {
         let context = &mut self.context;
         match message {
             Message::Mirror { batch, confirmed_sequence } => {
-                self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near)
+                self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near);
             }
             Message::FencedMirror { batch, confirmed_sequence, fence_id } => {
-                if self.admitted_fences.contains(&fence_id) {
-                    self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near)
-                } else {
-                    let end = CommitId { origin: batch.origin, sequence: batch.get_end() };
+                let end = CommitId { origin: batch.origin, sequence: batch.get_end() };
+                if !self.admitted_fences.contains(&fence_id) {
                     context.send_control_message(sender, Message::MirrorRefusal(end));
+                } else if self.store_copy(batch, confirmed_sequence, MirrorPlacement::Near) {
+                    self.context.send_control_message(sender, Message::MirrorAdmission(end));
                 }
+            }
+            Message::MirrorAdmission(end) => {
+                self.writers[Lane::of_origin(end.origin) as usize].record_admission(end);
             }
             Message::MirrorRefusal(end) => {
                 self.writers[Lane::of_origin(end.origin) as usize].abandon_commit(context, end);
             }
             Message::RemoteMirror { batch, confirmed_sequence } => {
-                self.store_copy(batch, confirmed_sequence, MirrorPlacement::Remote)
+                self.store_copy(batch, confirmed_sequence, MirrorPlacement::Remote);
             }
             Message::RemoteMirrorReply { end, confirmed_sequence } => {
                 let writer = &mut self.writers[Lane::of_origin(end.origin) as usize];
@@ -345,18 +348,18 @@ impl Protocol {
         self.store_copy(batch, 0, MirrorPlacement::Near);
     }
 
-    /// Writes another node's batch, unless the log is too far behind.
+    /// Writes another node's batch, unless the log is too far behind. Returns whether the write has started.
     fn store_copy(
         &mut self,
         batch: Arc<Batch>,
         confirmed_sequence: u64,
         placement: MirrorPlacement,
-    ) {
+    ) -> bool {
         let lane = Lane::of_origin(batch.origin);
         let queued_weight = &mut self.mirror_queue_weights[lane as usize];
-        if *queued_weight < lane.get_queue_size(self.context.buffer_size)
-            && batch.get_end() > batch.from
-        {
+        let is_accepted = *queued_weight < lane.get_queue_size(self.context.buffer_size)
+            && batch.get_end() > batch.from;
+        if is_accepted {
             *queued_weight = queued_weight.saturating_add(batch.get_weight());
             let (ticket, entry) = (
                 LogTicket::Mirrored(batch.clone(), confirmed_sequence, placement),
@@ -364,6 +367,7 @@ impl Protocol {
             );
             self.context.run_job(lane, Job::WriteLog { ticket, entry });
         }
+        is_accepted
     }
 
     /// Holds the durable copy of `batch`, and tells its node how far the origin now has a copy of that kind.

@@ -216,6 +216,8 @@ pub enum Message {
     FencedMirror { batch: Arc<Batch>, confirmed_sequence: u64, fence_id: u64 },
     /// The sender does not admit the fence of this commit.
     MirrorRefusal(CommitId),
+    /// The sender admits the fence of this commit, and has started to write it to its log.
+    MirrorAdmission(CommitId),
 }
 
 impl Message {

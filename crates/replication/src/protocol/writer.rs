@@ -73,6 +73,14 @@ struct PendingBatch {
     start_time: Duration,
 }
 
+impl PendingBatch {
+    /// Returns whether it has the fenced `commit`, and the wait for a mirror has not ended.
+    fn is_awaiting_mirror(&self, commit: CommitId) -> bool {
+        matches!(self.state, WriteState::AwaitingMirror { .. })
+            && (self.batch.origin, self.batch.get_end()) == (commit.origin, commit.sequence)
+    }
+}
+
 #[derive(PartialEq)]
 enum WriteState {
     AwaitingMirror { needs_mirror: bool },
@@ -152,13 +160,19 @@ impl Writer {
                 && from < self.fenced_commits.get_sequence(origin))
     }
 
+    /// Lets the fenced `commit` enter the local log without a confirmation, because a mirror is writing it.
+    /// That mirror publishes it however long its disk hangs, so an abandonment would only hide it from this node.
+    pub fn record_admission(&mut self, commit: CommitId) {
+        if let Some(pending) =
+            self.pending.back_mut().filter(|last| last.is_awaiting_mirror(commit))
+        {
+            pending.state = WriteState::AwaitingMirror { needs_mirror: false };
+        }
+    }
+
     /// Abandons the fenced `commit`, unless the wait for its mirror has ended.
     pub fn abandon_commit(&mut self, context: &mut Context, commit: CommitId) {
-        let is_awaiting_mirror = |pending: &mut PendingBatch| {
-            matches!(pending.state, WriteState::AwaitingMirror { .. })
-                && (pending.batch.origin, pending.batch.get_end())
-                    == (commit.origin, commit.sequence)
-        };
+        let is_awaiting_mirror = |pending: &mut PendingBatch| pending.is_awaiting_mirror(commit);
         let Some(pending) = self.pending.pop_back_if(is_awaiting_mirror) else { return };
         tracing::warn!(%commit, "abandoning a fenced commit that no mirror has confirmed");
         self.abandoned_commits.advance_origin(commit.origin, commit.sequence);

@@ -22,6 +22,8 @@ use super::snapshot::build_outdated_plan_error;
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 const OUTAGE_VISIBILITY_TIMEOUT: Duration = Duration::from_millis(350);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a first load replaces a fence that a node has lost or revoked.
+const MAX_FENCE_REPLACEMENT_COUNT: usize = 3;
 
 /// What the open transaction has copied, and what others must not copy.
 #[derive(Default)]
@@ -32,6 +34,8 @@ pub(super) struct CopyScope {
     pub view_sources: Vec<TableId>,
     /// The tables that it has created and then copied. Its commit has neither them nor their rows.
     pub private_sources: Vec<CatalogTable>,
+    /// The staged first loads that its commit adopts.
+    staged_loads: Vec<Arc<CatalogTable>>,
     guard: Option<WriteGuard>,
 }
 
@@ -47,26 +51,59 @@ impl Session {
     /// Commits `request`, which has `copies` or a staged first load, unless a node has ended their `fence`.
     pub(super) async fn commit_behind_fence(
         &mut self,
-        copies: &CopyScope,
+        copies: &mut CopyScope,
         fence: &mut Fence,
         mut request: CommitRequest,
     ) -> SqlResult<CommitReceipt> {
-        let (copy, mut renewal) = (copies.rewritten_tables.first(), fence.renew_lease().await);
-        // A first load is committed during an outage, which a pause of this node must not feign.
-        if copy.is_none() && renewal == Renewal::Incomplete {
-            renewal = fence.renew_lease().await;
+        match copies.rewritten_tables.first() {
+            Some(_) if fence.renew_lease().await == Renewal::Complete => {}
+            Some(copy) => return Err(build_outage_error(copy.command)),
+            None => self.renew_load_fence(copies, fence).await?,
         }
-        match (copy, renewal) {
-            (_, Renewal::Complete) | (None, Renewal::Incomplete) => {}
-            (Some(copy), _) => return Err(build_outage_error(copy.command)),
-            (None, Renewal::Refused) => {
-                let message =
-                    "a new table may have been written while its first load was committed";
-                return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
-            }
-        }
-        fence.announce_commit(&mut request, copy.is_some());
+        fence.announce_commit(&mut request, !copies.rewritten_tables.is_empty());
         fence.keep_lease(self.commit_after_client_writes(request)).await
+    }
+
+    /// Renews the `fence` of the staged first loads of `copies`. If a node has lost or revoked it, as in a
+    /// restart or a network partition, replaces it and repeats the check for equal tables.
+    async fn renew_load_fence(
+        &mut self,
+        copies: &mut CopyScope,
+        fence: &mut Fence,
+    ) -> SqlResult<()> {
+        let mut replacement_count = 0;
+        loop {
+            let mut renewal = fence.renew_lease().await;
+            // A first load is committed during an outage, which a pause of this node must not feign.
+            if renewal == Renewal::Incomplete {
+                renewal = fence.renew_lease().await;
+            }
+            if renewal != Renewal::Refused {
+                return Ok(());
+            }
+            let guard = copies.guard.as_mut();
+            let Some(guard) = guard.filter(|_| replacement_count < MAX_FENCE_REPLACEMENT_COUNT)
+            else {
+                break;
+            };
+            replacement_count += 1;
+            guard.replace_fence(fence, rand::random()).await;
+            if fence.is_contended {
+                break;
+            }
+            let wait = wait_for_acknowledged_commits(&self.node.replication, &self.token.vector);
+            fence.keep_lease(wait).await;
+            self.check_loads_are_first(&copies.staged_loads)?;
+        }
+        let message = "a new table may have been written while its first load was committed";
+        Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message))
+    }
+
+    /// Fails if another transaction has created a table that equals one of `staged_loads`.
+    fn check_loads_are_first(&self, staged_loads: &[Arc<CatalogTable>]) -> SqlResult<()> {
+        let catalog = self.node.replication.get_storage().get_catalog();
+        let created = staged_loads.iter().find(|table| catalog.has_creation(table));
+        created.map_or(Ok(()), |table| Err(build_replacement_error(&table.name)))
     }
 
     /// Returns whether every member has fences, and understands the annotation of a copy.
@@ -132,14 +169,14 @@ impl Session {
     /// empty one. An outage does not refuse it.
     pub(super) async fn fence_copies(
         &mut self,
-        copies: &CopyScope,
+        copies: &mut CopyScope,
         first_loads: &[Arc<CatalogTable>],
         mutations: &[Mutation],
     ) -> SqlResult<Option<Fence>> {
         let adopted = list_adopted_generations(mutations);
-        let staged =
-            Vec::from_iter(first_loads.iter().filter(|load| adopted.contains(&load.schema.id)));
-        let rewritten = &copies.rewritten_tables;
+        let adopted_loads = first_loads.iter().filter(|load| adopted.contains(&load.schema.id));
+        copies.staged_loads = adopted_loads.cloned().collect();
+        let (staged, rewritten) = (&copies.staged_loads, &copies.rewritten_tables);
         let mut ids = Vec::from_iter(rewritten.iter().flat_map(RewrittenTable::list_fenced_ids));
         let checks_loads = !staged.is_empty() && self.are_all_nodes_up();
         ids.extend(staged.iter().filter(|_| checks_loads).map(|table| table.get_original_id()));
@@ -169,11 +206,7 @@ impl Session {
                 None => wait.await,
             };
         }
-        let catalog = self.node.replication.get_storage().get_catalog();
-        match staged.iter().find(|table| catalog.has_creation(table)) {
-            Some(table) => Err(build_replacement_error(&table.name)),
-            None => Ok(fence),
-        }
+        self.check_loads_are_first(staged).map(|()| fence)
     }
 
     /// Fails if `mutations` fill a new table of the transaction with `catalog`, whose rows a concurrent

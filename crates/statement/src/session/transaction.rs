@@ -278,7 +278,7 @@ impl Session {
     async fn commit_transaction(&mut self) -> SqlResult<()> {
         let cleanup_validity = self.check_cleanup_targets().await;
         let mut rewrite_validity = self.guard_changed_tables().await;
-        let copies = std::mem::take(&mut self.scope.copies);
+        let mut copies = std::mem::take(&mut self.scope.copies);
         // A copy of a busy table fails here, before its fence delays the writers.
         if rewrite_validity.is_ok() && !copies.rewritten_tables.is_empty() {
             rewrite_validity =
@@ -331,7 +331,7 @@ impl Session {
             self.check_new_tables_keep_rows(catalog, mutations)?;
             self.ddl_history.record_reloads(mutations);
             Box::pin(self.prepare_adoptions(&mut staged_generations, mutations)).await?;
-            fence = Box::pin(self.fence_copies(&copies, &first_loads, mutations)).await?;
+            fence = Box::pin(self.fence_copies(&mut copies, &first_loads, mutations)).await?;
             Box::pin(self.add_retention_bounds([catalog, &committed], &copies, mutations)).await?;
             self.read_set.record_own_ddl(&committed, catalog);
             self.record_copied_rows(&committed, &copies, mutations);
@@ -364,7 +364,9 @@ impl Session {
                 self.exclude_staged_rows(read_cut, &request.mutations);
             }
             let receipt = match &mut fence {
-                Some(fence) => Box::pin(self.commit_behind_fence(&copies, fence, request)).await,
+                Some(fence) => {
+                    Box::pin(self.commit_behind_fence(&mut copies, fence, request)).await
+                }
                 None => self.commit_after_client_writes(request).await,
             };
             receipt.iter().for_each(|receipt| self.known_writes.add_own_commit(receipt.id));
