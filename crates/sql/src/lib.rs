@@ -23,6 +23,7 @@ mod session;
 mod shared_plans;
 mod signed_zero;
 mod sql_type;
+mod stored_literals;
 mod text;
 mod tie_breaking;
 mod time_zone;
@@ -82,6 +83,7 @@ pub use shared_plans::{
 };
 pub use signed_zero::may_distinguish_zeros;
 pub use sql_type::{convert_declared_type, convert_sql_type, find_column_type};
+pub use stored_literals::mark_stored_addends;
 pub use text::array::build_array_value;
 pub use text::array::{parse_elements, quote_element};
 pub use text::column::TextColumn;

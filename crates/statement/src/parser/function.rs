@@ -221,7 +221,7 @@ fn parse_definition(parser: &mut Parser) -> ParserResult<(ast::ObjectName, Funct
             parsed.unsupported_feature =
                 (language != "sql").then(|| format!("LANGUAGE {language}"));
         } else if consume_words(parser, "return") {
-            parsed.returned_value = Some(parser.parse_expr()?);
+            parsed.returned_value = Some(rumordb_sql::mark_stored_addends(parser.parse_expr()?));
         } else if consume_words(parser, "as") {
             parsed.body = Some(match parser.peek_token().token {
                 Token::DollarQuotedString(text) => {
@@ -258,7 +258,9 @@ fn parse_parameters(parser: &mut Parser) -> ParserResult<Vec<ParameterSyntax>> {
         Ok(ParameterSyntax {
             name,
             data_type,
-            default: has_default.then(|| parser.parse_expr()).transpose()?,
+            default: has_default
+                .then(|| parser.parse_expr().map(rumordb_sql::mark_stored_addends))
+                .transpose()?,
         })
     };
     parser

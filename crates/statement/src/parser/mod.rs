@@ -43,6 +43,7 @@ pub use markers::restore_marked_clauses;
 pub use prepare::PreparedCommand;
 pub use procedure::{BackupCall, ExportSubject};
 pub use publication::{PublicationItem, StoreStatement};
+use rumordb_sql::mark_stored_addends;
 use rumordb_types::{SqlError, SqlResult, SqlState};
 pub use schema::SchemaStatement;
 pub use storage_parameters::StorageParameters;
@@ -157,7 +158,7 @@ pub fn parse_statement(sql: &str, is_template: bool) -> SqlResult<(Statement, us
 
 /// Parses an expression that the catalog stores.
 pub fn parse_expression(sql: &str) -> SqlResult<ast::Expr> {
-    parse_tokens(tokenize_sql(sql)?, |parser| parser.parse_expr())
+    parse_tokens(tokenize_sql(sql)?, |parser| parser.parse_expr()).map(mark_stored_addends)
 }
 
 /// Parses a constraint that the catalog stores, and returns its name and its expression.
@@ -166,13 +167,13 @@ pub fn parse_check_constraint(sql: &str) -> SqlResult<(String, ast::Expr)> {
         expect_words(parser, "constraint")?;
         let name = parse_name(parser)?;
         expect_words(parser, "check")?;
-        Ok((name, parser.parse_expr()?))
+        Ok((name, mark_stored_addends(parser.parse_expr()?)))
     })
 }
 
 /// Parses a query that this crate has composed or that the catalog stores.
 pub fn parse_query(sql: &str) -> SqlResult<Box<ast::Query>> {
-    parse_tokens(tokenize_sql(sql)?, |parser| parser.parse_query())
+    parse_tokens(tokenize_sql(sql)?, |parser| parser.parse_query()).map(mark_stored_addends)
 }
 
 /// Does the same, and returns it as a statement.
