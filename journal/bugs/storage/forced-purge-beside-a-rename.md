@@ -25,3 +25,6 @@ It would also not help a full disk.
 The catalog keeps one version vector for each commit of a purge.
 
 **Tests.** `storage/test_removals_beyond_a_partition.py`. Its case without a cut-off replica is an expected failure.
+
+**A further cost,** found by an independent test (by a model). A transaction that begins before an erasure and commits a rename after it also brings the values back as a `late_write`, without any fault.
+The erasure has missed that rename too, and omitting the copy would lose the rows that the rename has published. The manual states it.
