@@ -69,7 +69,7 @@ impl Transaction {
         self.validator.written_schemas.clone_from(&savepoint.written_schemas);
         self.returned_row_uses.truncate_mutations(savepoint.mutation_count);
         self.trailing_queries.truncate_mutations(savepoint.mutation_count);
-        read_set.record_savepoint_rollback();
+        read_set.record_savepoint_rollback(savepoint.mutation_count);
     }
 
     /// Records that a statement has found, or may have found, that `table` lacks a row.

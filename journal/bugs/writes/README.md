@@ -106,3 +106,4 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [Lost updates of indirectly shown or assigned values were not listed](values-shown-indirectly.md)
 - [A request at a paused node overwrote its client's later write without a conflict](request-in-the-socket-of-a-paused-node.md)
 - [A test of unread upserts raced with the visibility of a commit](upsert-test-raced-with-visibility.md)
+- [The tracking of indirect values listed false conflicts, and missed one](indirect-values-counted-too-widely.md)

@@ -127,15 +127,22 @@ impl AssignmentPlan {
 
     /// Returns the columns of those of `plans` that compute their values from the row.
     pub(super) fn list_recomputed_columns(plans: &[Self], scope: &TableScope) -> Vec<usize> {
-        plans.iter().filter(|plan| plan.is_recomputed(scope)).map(|plan| plan.column).collect()
+        let list_columns = |computed_columns: &[usize]| {
+            let plans = plans.iter().filter(|plan| plan.is_recomputed(scope, computed_columns));
+            plans.map(|plan| plan.column).collect_vec()
+        };
+        list_columns(&list_columns(&[]))
     }
 
     /// Returns whether the written value is computed from the row in every case. That of
-    /// `coalesce($1, c)` may come from the client, and so may a constant that only other columns select.
-    fn is_recomputed(&self, scope: &TableScope) -> bool {
+    /// `coalesce($1, c)` may come from the client, and so may a constant that only other columns select,
+    /// unless one is among the `computed_columns` of the same statement.
+    fn is_recomputed(&self, scope: &TableScope, computed_columns: &[usize]) -> bool {
         let reads_column = |expression: &Expr| {
             syntax::contains_expression(expression, |part| {
-                scope.match_column(part) == Some(self.column)
+                (scope.match_column(part)).is_some_and(|column| {
+                    column == self.column || computed_columns.contains(&column)
+                })
             }) || scope.has_row_wildcard(expression)
         };
         let is_constant = |argument: &ast::FunctionArg| matches!(argument, ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) if !scope.may_read_row(value));

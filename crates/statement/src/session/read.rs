@@ -188,7 +188,8 @@ impl Session {
             }
             if let Some(cut) = output.cut {
                 self.record_read(cut, output.notices, output.completeness);
-                for (table, access) in bound.stored_tables.iter().zip(&accesses) {
+                for (index, access) in &accesses {
+                    let table = &bound.stored_tables[*index];
                     self.record_query(table, access.clone());
                     self.transaction.record_scan(table.schema.id);
                 }

@@ -39,6 +39,26 @@ pub(super) fn list_result_sources(
     table: &TableSchema,
     is_scanned_once: bool,
 ) -> Vec<(usize, ValuePath)> {
+    list_scan_sources(plan, table, is_scanned_once, None)
+}
+
+/// Does the same, but omits the scan that supplies the first column. In the query of an `UPDATE` or a `DELETE`,
+/// that scan finds the rows to write.
+pub(super) fn list_other_row_sources(
+    plan: &LogicalPlan,
+    table: &TableSchema,
+) -> Vec<(usize, ValuePath)> {
+    let first_column =
+        list_columns(plan).next().and_then(|(plan, index)| find_scan_column(plan, index));
+    list_scan_sources(plan, table, false, first_column.map(|(scan, _)| scan))
+}
+
+fn list_scan_sources(
+    plan: &LogicalPlan,
+    table: &TableSchema,
+    is_scanned_once: bool,
+    omitted_scan: Option<&LogicalPlan>,
+) -> Vec<(usize, ValuePath)> {
     let path = ValuePath {
         is_direct: true,
         has_each_row: true,
@@ -52,6 +72,7 @@ pub(super) fn list_result_sources(
             continue;
         }
         let expression = match plan {
+            _ if omitted_scan.is_some_and(|scan| std::ptr::eq(scan, plan)) => continue,
             LogicalPlan::TableScan(_) => {
                 let source = find_source_column(plan, index).filter(|found| found.0 == table.id);
                 sources.extend(source.map(|(_, column)| (column, path)));
@@ -193,16 +214,17 @@ fn is_distinct_on_key(filter: &Filter, table: &TableSchema) -> bool {
 }
 
 /// Returns the stored table and column whose values column `index` of `plan` has.
-pub(super) fn find_source_column(
-    mut plan: &LogicalPlan,
-    mut index: usize,
-) -> Option<(TableId, usize)> {
+pub(super) fn find_source_column(plan: &LogicalPlan, index: usize) -> Option<(TableId, usize)> {
+    let (LogicalPlan::TableScan(scan), index) = find_scan_column(plan, index)? else { return None };
+    let column = scan.projection.as_ref().map_or(index, |columns| columns[index]);
+    Some((find_table_schema(scan)?.id, column))
+}
+
+/// Returns the column of a scan whose values column `index` of `plan` has.
+fn find_scan_column(mut plan: &LogicalPlan, mut index: usize) -> Option<PlanColumn<'_>> {
     loop {
         let expression = match plan {
-            LogicalPlan::TableScan(scan) => {
-                let column = scan.projection.as_ref().map_or(index, |columns| columns[index]);
-                return Some((find_table_schema(scan)?.id, column));
-            }
+            LogicalPlan::TableScan(_) => return Some((plan, index)),
             LogicalPlan::SubqueryAlias(alias) => {
                 plan = &alias.input;
                 continue;

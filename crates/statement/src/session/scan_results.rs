@@ -8,13 +8,12 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, stream};
-use rumordb_catalog::CatalogTable;
 use rumordb_query::find_table_schema;
 use rumordb_transaction::{Access, Exposure, ScannedKeys, SelectedValues};
 use rumordb_types::{TableId, TableSchema};
 
 use super::scan_columns::{
-    ValuePath, find_source_column, list_result_sources, list_union_branches,
+    ValuePath, find_source_column, list_other_row_sources, list_result_sources, list_union_branches,
 };
 use super::scan_conditions::ScanCondition;
 use super::{BatchStream, Session};
@@ -30,6 +29,8 @@ pub(super) enum ResultRecipient {
     Client,
     /// A write whose `RETURNING` clause may show the values that it reads. The scan of this statement also has its own rows.
     Returning(Option<Arc<ModifyPlan>>),
+    /// An `INSERT` into this table whose `RETURNING` clause shows only the key, and so no value of its other rows.
+    ReturningKeys(TableId),
     /// A cursor, which adds the rows to these scans when the client fetches them.
     Cursor(Vec<Arc<ScannedKeys>>),
 }
@@ -43,7 +44,14 @@ impl ResultRecipient {
                 Self::Client
             }
             PlanKind::DeclareCursor(..) => Self::Cursor(Vec::new()),
-            PlanKind::Insert(plan) if plan.returning.is_some() => Self::Returning(None),
+            PlanKind::Insert(plan) if plan.returning.is_some() => {
+                let schema = &plan.table.schema;
+                let is_key = |column| schema.primary_key.contains(&column);
+                match Returning::reads_only(plan.returning.as_ref(), is_key) {
+                    true => Self::ReturningKeys(schema.id),
+                    false => Self::Returning(None),
+                }
+            }
             PlanKind::Modify(plan) if plan.returning.is_some() => {
                 Self::Returning(Some(plan.clone()))
             }
@@ -52,8 +60,12 @@ impl ResultRecipient {
     }
 
     /// Returns `batches`, the result of a query with `accesses`, for this recipient.
-    pub fn attach_scans(&mut self, batches: BatchStream, accesses: Vec<Access>) -> BatchStream {
-        let scans = accesses.into_iter().filter_map(|access| match access {
+    pub fn attach_scans(
+        &mut self,
+        batches: BatchStream,
+        accesses: Vec<(usize, Access)>,
+    ) -> BatchStream {
+        let scans = accesses.into_iter().filter_map(|(_, access)| match access {
             Access::KeyedScan(keys) => Some(keys),
             _ => None,
         });
@@ -62,29 +74,40 @@ impl ResultRecipient {
                 *cursor_scans = scans.collect();
                 batches
             }
-            Self::Returning(_) => batches,
+            Self::Returning(_) | Self::ReturningKeys(_) => batches,
             Self::Server | Self::Client => scans.fold(batches, collect_scanned_keys),
         }
     }
 }
 
 impl Session {
-    /// Returns what `query` shows the client of each of its stored tables.
-    pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<Access> {
-        let classify_table = |table: &Arc<CatalogTable>| {
-            let (plan, schema) = (&query.plan, &table.schema);
+    /// Returns what `query` shows the client of each of its stored tables, with the index of that table.
+    pub(super) fn classify_accesses(&self, query: &BoundQuery) -> Vec<(usize, Access)> {
+        let (state, plan, mut accesses) = (&self.node.session_state, &query.plan, Vec::new());
+        for (index, table) in query.stored_tables.iter().enumerate() {
+            let schema = &table.schema;
             let keys = match &self.snapshot.result_recipient {
                 ResultRecipient::Server => None,
+                ResultRecipient::ReturningKeys(target) if *target == schema.id => None,
+                ResultRecipient::ReturningKeys(_) => {
+                    match_returned_values(state, plan, schema, None)
+                }
                 ResultRecipient::Returning(modify) => {
                     let modify = modify.as_ref().filter(|found| found.table.schema.id == schema.id);
                     let clause = modify.and_then(|found| found.returning.as_ref());
-                    match_returned_values(&self.node.session_state, plan, schema, clause)
+                    match_returned_values(state, plan, schema, clause)
                 }
-                _ => match_scanned_keys(&self.node.session_state, plan, schema),
+                ResultRecipient::Client | ResultRecipient::Cursor(_) => {
+                    let inputs = match_window_inputs(plan, schema);
+                    accesses.extend(inputs.map(|keys| (index, Access::KeyedScan(keys))));
+                    match_scanned_keys(state, plan, schema)
+                }
             };
-            keys.map_or_else(|| Access::Aggregation(schema.clone()), Access::KeyedScan)
-        };
-        query.stored_tables.iter().map(classify_table).collect()
+            let access =
+                keys.map_or_else(|| Access::Aggregation(schema.clone()), Access::KeyedScan);
+            accesses.push((index, access));
+        }
+        accesses
     }
 }
 
@@ -119,12 +142,6 @@ fn match_scanned_keys(
     let sources = list_result_sources(plan, schema, scan_count == 1);
     if !has_rows && sources.is_empty() {
         return None;
-    }
-    // The rows that the result omits can have supplied values to the others.
-    if sources.iter().any(|(_, path)| path.is_windowed) && may_omit_window_rows(plan) {
-        let columns = sources.iter().map(|&(column, _)| (column, Exposure::Possible));
-        let values = SelectedValues::new(schema.clone(), Exposure::None, columns);
-        return Some(ScannedKeys::new(values, Vec::new(), None, true));
     }
     if scan_count > 1
         && !sources.iter().any(|(_, path)| path.has_each_row)
@@ -167,6 +184,20 @@ fn match_scanned_keys(
     Some(ScannedKeys::new(values, columns, condition, may_omit_others))
 }
 
+/// Returns the values of the table of `schema` that window functions can pass from the rows which `plan` omits
+/// to those of its result.
+fn match_window_inputs(plan: &LogicalPlan, schema: &Arc<TableSchema>) -> Option<Arc<ScannedKeys>> {
+    if !may_omit_window_rows(plan) {
+        return None;
+    }
+    let mut sources = list_result_sources(plan, schema, false);
+    sources.retain(|(_, path)| path.is_windowed);
+    sources.first()?;
+    let columns = sources.into_iter().map(|(column, _)| (column, Exposure::Possible));
+    let values = SelectedValues::new(schema.clone(), Exposure::None, columns);
+    Some(ScannedKeys::new(values, Vec::new(), None, true))
+}
+
 /// Returns the values of the table of `schema` that `plan` passes to a write, whose result may show any of them.
 /// If that write modifies the table, it has `clause`, and one scan finds its own rows.
 fn match_returned_values(
@@ -176,10 +207,17 @@ fn match_returned_values(
     clause: Option<&Returning>,
 ) -> Option<Arc<ScannedKeys>> {
     let is_scanned_once = count_scans(plan, schema.id, |_| false) == 1;
-    let mut sources = list_result_sources(plan, schema, false);
-    if let Some(clause) = clause {
-        sources.retain(|&(column, _)| !is_scanned_once && clause.may_return_column(column));
-    }
+    let sources = match clause {
+        None => list_result_sources(plan, schema, false),
+        Some(_) if is_scanned_once => return None,
+        Some(clause) => {
+            let mut sources = list_other_row_sources(plan, schema);
+            sources.retain(|(column, _)| {
+                clause.may_return_column(*column) && !schema.primary_key.contains(column)
+            });
+            sources
+        }
+    };
     sources.first()?;
     let values =
         SelectedValues::from_write(schema.clone(), sources.into_iter().map(|(column, _)| column));

@@ -215,9 +215,9 @@ impl ReadSet {
         }
     }
 
-    /// Records that the open transaction has discarded its last mutations.
-    pub(crate) fn record_savepoint_rollback(&mut self) {
-        self.selections.record_savepoint_rollback();
+    /// Records that the open transaction has discarded all but its first `mutation_count` mutations.
+    pub(crate) fn record_savepoint_rollback(&mut self, mutation_count: usize) {
+        self.selections.record_savepoint_rollback(mutation_count);
     }
 
     /// Returns what a commit of `mutations` has seen, given the cut of its transaction's own reads, its

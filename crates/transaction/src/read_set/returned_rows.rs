@@ -426,11 +426,14 @@ impl ReadSet {
         {
             let columns = values.iter().filter_map(|value| schema.find_column_by_id(value.column));
             let values = Arc::new(SelectedValues::from_write(schema.clone(), columns));
+            for (row, _) in &statement_rows {
+                self.selections.remove_rolled_back_lookups(*row, &values);
+            }
             let (rows, cut) = (&mut self.selections.uncommitted_rows, &cut.vector);
             let free_count = MAX_ROW_COUNT.saturating_sub(rows.len());
             let cut = Arc::new(include_outbox_commit(cut.clone(), self.last_commit));
             let new_rows = statement_rows.iter().take(free_count);
-            rows.extend(new_rows.map(|(row, _)| (*row, values.clone(), cut.clone())));
+            rows.extend(new_rows.map(|(row, _)| (index, *row, values.clone(), cut.clone())));
         }
         if write.is_deletion {
             return;

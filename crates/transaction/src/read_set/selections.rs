@@ -81,8 +81,8 @@ pub(super) struct Selections {
     pub deferred_lookups: HashMap<RowId, Vec<Arc<SelectedValues>>>,
     /// The scans among them.
     pub deferred_scans: Vec<(TableId, Arc<ScannedKeys>)>,
-    /// The rows that its `RETURNING` clauses have shown, each with its cut. A rollback makes them lookups.
-    pub uncommitted_rows: Vec<(RowId, Arc<SelectedValues>, Arc<VersionVector>)>,
+    /// The rows that its `RETURNING` clauses have shown, each with the index of its mutation and its cut. A rollback makes them lookups.
+    pub uncommitted_rows: Vec<(usize, RowId, Arc<SelectedValues>, Arc<VersionVector>)>,
     /// The selected rows that the open transaction has written before such a query of them.
     pub earlier_written_rows: HashSet<RowId>,
     /// The number of mutations of each table that `earlier_written_rows` reflects.
@@ -164,7 +164,7 @@ impl Selections {
 
     /// Discards what belongs to the last transaction. It was rolled back if it has left deferred queries.
     pub fn end_transaction(&mut self) {
-        self.record_savepoint_rollback();
+        self.record_savepoint_rollback(0);
         self.add_deferred_queries();
         self.merge_excess_tables();
         self.has_writing_scan = false;
@@ -262,9 +262,9 @@ impl Selections {
         }
     }
 
-    /// Records that the transaction has discarded its last mutations. A query that has followed the write of a row may
+    /// Records that the transaction has discarded all but `mutation_count` mutations. A query that has followed the write of a row may
     /// have shown a discarded value instead of the stored one, and so replaces no earlier query of that row.
-    pub fn record_savepoint_rollback(&mut self) {
+    pub fn record_savepoint_rollback(&mut self, mutation_count: usize) {
         self.examined_mutation_counts.clear();
         for (table, access, _) in &mut self.deferred_queries {
             match access {
@@ -277,8 +277,29 @@ impl Selections {
                 _ => {}
             }
         }
-        for ((table, key_hash), values, cut) in std::mem::take(&mut self.uncommitted_rows) {
+        let kept_count =
+            self.uncommitted_rows.partition_point(|(index, ..)| *index < mutation_count);
+        for (_, (table, key_hash), values, cut) in self.uncommitted_rows.split_off(kept_count) {
             self.add_selection(table, Access::Lookup(key_hash, values), &cut);
+        }
+    }
+
+    /// Forgets the lookups of `row` that rollbacks have left, if a `RETURNING` clause shows their columns again in
+    /// `values`. They stay if the open transaction may have written a value of the client to the table.
+    pub fn remove_rolled_back_lookups(&mut self, row: RowId, values: &SelectedValues) {
+        let is_replaced = |lookup: &Selection| {
+            lookup.values.is_input_of_write && values.includes_columns(&lookup.values)
+        };
+        if self.recomputed_tables.get(&row.0) == Some(&true)
+            && let Some(lookups) = self.lookups.get_mut(&row)
+        {
+            for lookup in lookups.extract_if(.., |lookup| is_replaced(lookup)) {
+                self.lookup_count -= 1;
+                self.lookup_byte_count -= lookup.measure_size();
+            }
+            if lookups.is_empty() {
+                self.lookups.remove(&row);
+            }
         }
     }
 
