@@ -15,4 +15,4 @@ A first load still fails with `40003` if a node restarts between the renewal and
 
 **Cost.** Peer protocol 9 has two more messages.
 
-**Tests.** `catalog/test_restart_during_first_load.py`, and `test_insert_after_a_copy_whose_only_mirror_has_a_hung_disk_stays`.
+**Tests.** `catalog/test_restart_during_first_load.py`, and `test_insert_after_a_copy_whose_only_mirror_has_a_hung_disk_stays`. The cut-off node is an expected failure beside that.

@@ -27,4 +27,4 @@ The catalog keeps one version vector for each commit of a purge.
 **Tests.** `storage/test_removals_beyond_a_partition.py`. Its case without a cut-off replica is an expected failure.
 
 **A further cost,** found by an independent test (by a model). A transaction that begins before an erasure and commits a rename after it also brings the values back as a `late_write`, without any fault.
-The erasure has missed that rename too, and omitting the copy would lose the rows that the rename has published. The manual states it.
+The erasure has missed that rename too, and omitting the copy would lose the rows that the rename has published. No fix was tried. `storage/test_rename_after_an_erasure.py` is an expected failure.

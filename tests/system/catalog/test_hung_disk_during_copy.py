@@ -10,7 +10,7 @@ from support.cluster import fetch_rows, wait_until
 from support.connections import capture_error
 from support.disk_faults import freeze_disk, needs_loop_devices
 from support.large_writes import connect_client, publish_writes
-from support.network_faults import delay_region_links
+from support.network_faults import block_links, delay_region_links
 from support.node_states import wait_for_down_nodes
 
 ROUND_TRIP_SECONDS = 0.2
@@ -62,4 +62,26 @@ def test_insert_after_a_copy_whose_only_mirror_has_a_hung_disk_stays(start_clust
     wait_until(lambda: not capture_error(migrator, "VACUUM FULL sales"), 120)
     publish_writes(migrator, writer)
     assert fetch_rows(writer, "SELECT kind FROM system.conflicts") == []
+    assert fetch_rows(writer, "SELECT id FROM sales") == [(1,)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the node abandons a mirrored copy")
+def test_insert_at_a_node_that_is_cut_off_before_the_reply_of_its_mirror_stays(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, quantity int)")
+    migrator, writer = connect_client(cluster, 0), connect_client(cluster, 0)
+    fence_path = Path(cluster.nodes[0]["data_directory"], "fences")
+    wait_for_down_nodes(migrator, 0)
+    with delay_region_links(cluster, 2 * ROUND_TRIP_SECONDS), ThreadPoolExecutor() as pool:
+        copy = pool.submit(capture_error, migrator, "ALTER TABLE sales ALTER quantity SET NOT NULL")
+        while not fence_path.exists() and not copy.done():
+            time.sleep(0.002)
+        # The commit reaches the mirror after 1.5 round trips, and its reply reaches n0 after 2.
+        time.sleep(1.75 * 2 * ROUND_TRIP_SECONDS)
+        with block_links(cluster, [0], [1, 2]):
+            copy.result()
+            writer.execute("INSERT INTO sales VALUES (1, 1)")
+    wait_for_down_nodes(writer, 0)
+    wait_until(lambda: not capture_error(migrator, "VACUUM FULL sales"), 120)
+    publish_writes(migrator, writer)
     assert fetch_rows(writer, "SELECT id FROM sales") == [(1,)]
