@@ -205,15 +205,14 @@ async fn gather_refresh_batch(executor: Arc<Executor>) -> SqlResult<GatheredBatc
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::pin::pin;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use futures::future::{join_all, ready};
-    use futures::{StreamExt, stream};
+    use futures::future::join_all;
     use rumordb_execution::ExecutorOptions;
     use rumordb_replication::testing::TestCluster;
     use rumordb_replication::testing::table::{SCHEMA, build_insertion};
     use rumordb_storage::CutRange;
+    use rumordb_types::SqlState;
 
     use super::super::protocol::{TableRequest, project_schema};
     use super::*;
@@ -225,6 +224,20 @@ pub(super) mod tests {
         let label = CutRange::from_cut(&label.vector);
         request.extend_request(Some(&label), &[TableRequest { schema, keys: Vec::new() }]);
         request
+    }
+
+    /// Repeats `gather` up to four times while no node answers it, because a stall of this process can make
+    /// a call time out. Any response, also an invalid one, ends the attempts.
+    pub async fn retry_unanswered_gather<T>(
+        gather: impl AsyncFn() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        for _ in 0..4 {
+            match gather().await {
+                Err(error) if error.state == SqlState::DATA_UNAVAILABLE => {}
+                result => return result,
+            }
+        }
+        gather().await
     }
 
     /// Returns the number of changed rows, unless they were too many.
@@ -278,10 +291,8 @@ pub(super) mod tests {
         assert!(results.iter().all(Result::is_err));
         assert!(call_count.load(Relaxed) < results.len());
         start_row_service(&executor);
-        // A stall of this process can make an attempt time out.
-        let attempts = stream::iter(0..5).then(|_| relay_query(&executor, query, &request));
-        let response = pin!(attempts.filter(|result| ready(result.is_ok()))).next().await;
-        assert_eq!(response.and_then(count_changes), Some(5));
+        let result = retry_unanswered_gather(|| relay_query(&executor, query, &request)).await;
+        assert_eq!(count_changes(result), Some(5));
         cluster.shutdown().await;
     }
 }

@@ -217,10 +217,10 @@ mod tests {
     use futures::future::join_all;
     use rumordb_execution::{Executor, ExecutorOptions};
     use rumordb_replication::testing::TestCluster;
-    use rumordb_types::Cut;
+    use rumordb_types::{Cut, SqlState};
 
     use super::super::protocol::ROW_SERVICE;
-    use super::super::relay::tests::build_request;
+    use super::super::relay::tests::{build_request, retry_unanswered_gather};
     use super::*;
 
     #[tokio::test(flavor = "multi_thread")]
@@ -249,11 +249,16 @@ mod tests {
             assert!(call_count.load(Relaxed) == 0 || start_time.elapsed() > PERMIT_TIMEOUT / 2);
             drop(admissions);
         };
-        _ = tokio::join!(
-            caller.gather_shared_changes(request.clone()),
-            caller.gather_changes_at_cut(request.clone()),
+        let (shared_result, result_at_cut, ()) = tokio::join!(
+            retry_unanswered_gather(|| caller.gather_shared_changes(request.clone())),
+            retry_unanswered_gather(|| caller.gather_changes_at_cut(request.clone())),
             end_running_gathers
         );
+        // Each gather has received the empty response of a relay.
+        for result in [shared_result, result_at_cut] {
+            assert_eq!(result.err().map(|error| error.state), Some(SqlState::PROTOCOL_VIOLATION));
+        }
+        assert!(call_count.load(Relaxed) >= 2);
         cluster.shutdown().await;
     }
 }
