@@ -9,3 +9,4 @@
 That is the open limit of [the read deadline](../../design/read-deadline.md): a replica without progress counts as unreachable. The product is unchanged.
 
 **Fix.** A store continues after a lookup with `58R01`. Any other exception fails the test, and pytest now fails each test in which a thread has an unhandled one.
+Nine tenths of the lookups must succeed, and each store must write in each period of 75 s.

@@ -16,4 +16,4 @@ Adding the listed DDL to the token was rejected, because all queries of that ses
 
 **Limit.** A query that is valid with the earlier definition still reads that, and so does a transaction that already has a cut.
 
-**Test.** `consistency/test_listed_definitions.py`. The test of the dead node now polls the count itself, because an import can take longer than that deadline. Its first result other than `42P01` must be the full count.
+**Test.** `consistency/test_listed_definitions.py`. The test of the dead node is unchanged: its first count after `to_regclass` must be complete.

@@ -74,7 +74,8 @@ def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
 
     Each store has its own role, and one connection to the node `store_id % node_count`.
     With `baskets_per_lookup`, it selects one of its rows by key after that many baskets. That lookup may fail with 58R01,
-    because a replica behind a saturated link can stop making progress. Any other error or a wrong row fails the test.
+    because a replica behind a saturated link can stop making progress. Any other error, a wrong row, or the failure of
+    over a tenth of the lookups fails the test.
     """
     store_ids = range(stores_per_node * cluster.node_count)
     cluster.create_roles("analyst", *(f"store_{store_id}" for store_id in store_ids))
@@ -82,6 +83,7 @@ def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
         "CREATE TABLE sales (sale_id bigint PRIMARY KEY, store_id int, receipt text)"
     )
     acknowledgement_times, is_stopped = {store_id: [] for store_id in store_ids}, threading.Event()
+    found_sale_ids, lookup_errors = [], []
 
     def insert_baskets(store_id, connection):
         generator = random.Random(store_id)
@@ -99,10 +101,11 @@ def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
                 query = "SELECT store_id FROM sales WHERE sale_id = %s"
                 try:
                     assert fetch_value(connection, query, [first_id]) == store_id
+                    found_sale_ids.append(first_id)
                 except psycopg.Error as error:
                     if error.sqlstate != "58R01":
                         raise
-                    print(f"lookup of store_id={store_id}: {error}")
+                    lookup_errors.append(f"lookup of store_id={store_id}: {error}")
 
     connections = [
         cluster.connect(store_id % cluster.node_count, f"store_{store_id}")
@@ -116,6 +119,8 @@ def run_stores(cluster, stores_per_node=1, baskets_per_lookup=None):
         finally:
             is_stopped.set()
         list(results)
+    print(f"{len(found_sale_ids)=}, {lookup_errors=}")
+    assert 9 * len(lookup_errors) <= len(found_sale_ids)
 
 
 def assert_staleness_outside_r0_is_bounded(
@@ -196,9 +201,10 @@ def test_reconciliation_finishes_beside_live_writes(start_cluster, region_link, 
 def test_reconciliation_over_slow_link_stays_within_memory_limit(start_cluster, region_link):
     """Region r0 is partitioned for 75 s. After the heal, its link has 1.6 times the bandwidth that the live writes need."""
     cluster = start_cluster(node_count=6, memory_mib=256)
-    with run_stores(cluster, stores_per_node=10, baskets_per_lookup=10):
+    with run_stores(cluster, stores_per_node=10, baskets_per_lookup=10) as acknowledgement_times:
         region_link.limit_bandwidth(cluster, "4mbit")
         cluster.partition_nodes(0, 3)
+        partition_time = time.monotonic()
         time.sleep(75)
         cluster.heal_partition()
         heal_time = time.monotonic()
@@ -209,6 +215,14 @@ def test_reconciliation_over_slow_link_stays_within_memory_limit(start_cluster, 
             )
             time.sleep(1)
         print(f"peak_memory_mib={cluster.peak_memory_mib}")
+    # The memory limit is tested only if the load has continued. Each period is longer than a slow lookup.
+    for start_time in (partition_time, heal_time, heal_time + 75):
+        basket_counts = {
+            store_id: sum(start_time < moment < start_time + 75 for moment in times)
+            for store_id, times in acknowledgement_times.items()
+        }
+        print(f"{sum(basket_counts.values())=}, {min(basket_counts.values())=}")
+        assert all(basket_counts.values()), f"{start_time - heal_time=:.0f}, {basket_counts=}"
 
 
 @pytest.mark.xfail(reason="a known issue")

@@ -1,5 +1,6 @@
 """Partial aggregates outlast faults and unrelated DDL. The cases count scanned rows, not time."""
 
+import operator
 import time
 from contextlib import suppress
 
@@ -68,7 +69,7 @@ def start_warm_cluster(start_cluster):
         count_scanned_rows(analyst)
         time.sleep(1)
     wait_for_standby_aggregates(
-        cluster, lambda: count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT
+        cluster, lambda: count_scanned_rows(analyst) <= MAX_SCANNED_ROW_COUNT, operator.eq
     )
     return cluster
 

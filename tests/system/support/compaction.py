@@ -1,5 +1,6 @@
 """Waits that precede an assertion on `rows_scanned`, because a merge discards the partial aggregates of its inputs."""
 
+import operator
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,15 +40,16 @@ def wait_for_compaction(cluster):
     )
 
 
-def wait_for_standby_aggregates(cluster, is_query_served):
+def wait_for_standby_aggregates(cluster, is_query_served, compare_counts=operator.ge):
     """Call `is_query_served` until it is true and each replica has the partial aggregates of its query.
 
     Call `wait_for_compaction` before the first query. Only the query's largest table may have segment files.
+    Pass `compare_counts=operator.eq` if all its rows are in those files, so that no node may have a further aggregate.
     """
 
     def is_node_warm(index):
         min_count = max(len(list_segment_files(cluster, index)), REPLICAS_PER_NODE)
-        return fetch_metric(cluster, index, "partial_aggregates") >= min_count
+        return compare_counts(fetch_metric(cluster, index, "partial_aggregates"), min_count)
 
     # A standby builds with a low priority, and only while the serving replica is up.
     wait_until(

@@ -2,7 +2,6 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import psycopg
 import pytest
@@ -333,12 +332,8 @@ def test_large_write_of_a_returned_dead_node_has_its_rows(start_cluster, stateme
     query = "SELECT sum(row_count) FROM system.stored_replicas"
     assert fetch_value(observer, query) >= 3 * LARGE_ROW_COUNT, "the staged rows are swept"
     cluster.heal_partition()
-
-    def fetch_row_count():
-        with suppress(psycopg.errors.UndefinedTable):
-            return [count_visible_rows(observer, "sales")]
-
-    assert wait_until(fetch_row_count, 90, "a cut includes the table") == [LARGE_ROW_COUNT]
+    wait_until(lambda: fetch_value(observer, "SELECT to_regclass('sales') IS NOT NULL"), 90)
+    assert count_visible_rows(observer, "sales") == LARGE_ROW_COUNT
 
 
 @pytest.mark.xfail(
