@@ -22,7 +22,7 @@ from support.connections import (
     pass_token,
     run_until_visible,
 )
-from support.datasets import CREATE_ITEMS, CREATE_REPORT
+from support.datasets import CREATE_ITEMS, CREATE_REPORT, start_with_items_and_archive
 from support.network_faults import connect_across_partition, heal_partition, isolate_first_node
 from support.node_states import wait_for_node_state, wait_for_up_counts
 
@@ -54,14 +54,7 @@ def create_table_again_behind_a_partition(start_cluster, first_columns):
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster()
-    cluster.create_roles("other", "store")
-    cluster.run_statements(
-        "CREATE TABLE items (id int PRIMARY KEY, stock int)",
-        "INSERT INTO items VALUES (1, 1)",
-        "CREATE TABLE archive (id int PRIMARY KEY, stock int)",
-    )
-    return cluster
+    return start_with_items_and_archive(start_cluster)
 
 
 def append_row(engine, row_id):

@@ -8,7 +8,7 @@ import pytest
 from support.cluster import fetch_rows, fetch_value
 from support.conflicts import count_conflicts, fetch_lost_values, run_interleaved, start_with_writer
 from support.connections import connect_as_own_client, connect_two_clients, run_until_visible
-from support.datasets import CREATE_ITEMS, SELECT_ITEMS
+from support.datasets import CREATE_ITEMS, SELECT_ITEMS, start_with_items_and_archive
 from support.renames import COUNT_ARCHIVE, MIGRATIONS
 
 
@@ -106,14 +106,7 @@ def write_during_open_migration(start_cluster, migration, writer_index, has_toke
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster()
-    cluster.create_roles("other", "store")
-    cluster.run_statements(
-        "CREATE TABLE items (id int PRIMARY KEY, stock int)",
-        "INSERT INTO items VALUES (1, 1)",
-        "CREATE TABLE archive (id int PRIMARY KEY, stock int)",
-    )
-    return cluster
+    return start_with_items_and_archive(start_cluster)
 
 
 @pytest.mark.parametrize("migration", ["reload", "table_swap", "column_copy"])

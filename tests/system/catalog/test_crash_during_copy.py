@@ -29,6 +29,16 @@ def fetch_alteration_state(connection):
     return connection.execute(query).fetchone()
 
 
+def kill_node_during_alteration(cluster, migrator, action, delay_seconds):
+    """Kill n0 `delay_seconds` after `migrator` has sent the COMMIT of `action`."""
+    migrator.execute(f"BEGIN; ALTER TABLE sales ALTER quantity {action}")
+    process_id = cluster.get_process_ids()[0]
+    with ThreadPoolExecutor() as pool:
+        pool.submit(capture_error, migrator, "COMMIT")
+        time.sleep(delay_seconds)
+        os.kill(process_id, signal.SIGKILL)
+
+
 @pytest.mark.parametrize("constraint", ["NOT NULL", "DEFAULT"], ids=["copy", "control"])
 def test_inserts_during_the_outage_of_a_copying_node_stay(start_cluster, constraint):
     """The delay of the crash converges on the time at which the commit reaches the node's log."""
@@ -47,12 +57,7 @@ def test_inserts_during_the_outage_of_a_copying_node_stay(start_cluster, constra
             action = f"SET DEFAULT {attempt}"
         else:
             action = "SET NOT NULL" if state[0] == "YES" else "DROP NOT NULL"
-        migrator.execute(f"BEGIN; ALTER TABLE sales ALTER quantity {action}")
-        process_id = cluster.get_process_ids()[0]
-        with ThreadPoolExecutor() as pool:
-            pool.submit(capture_error, migrator, "COMMIT")
-            time.sleep(delay_seconds)
-            os.kill(process_id, signal.SIGKILL)
+        kill_node_during_alteration(cluster, migrator, action, delay_seconds)
         wait_for_down_nodes(writer, 1)
         writer.execute("INSERT INTO sales VALUES (%s, 1)", [attempt])
         cluster.restart_nodes(0)
@@ -103,12 +108,7 @@ def test_insert_just_after_the_crash_of_a_copying_node_stays(start_cluster, is_r
         migrator, state = connect_client(cluster, 0), fetch_alteration_state(observer)
         action = "SET NOT NULL" if state[0] == "YES" else "DROP NOT NULL"
         wait_for_down_nodes(migrator, 0)
-        migrator.execute(f"BEGIN; ALTER TABLE sales ALTER quantity {action}")
-        process_id = cluster.get_process_ids()[0]
-        with ThreadPoolExecutor() as pool:
-            pool.submit(capture_error, migrator, "COMMIT")
-            time.sleep(delay_seconds)
-            os.kill(process_id, signal.SIGKILL)
+        kill_node_during_alteration(cluster, migrator, action, delay_seconds)
         if is_restarted:
             cluster.restart_nodes(0)
         writer = connect_client(cluster, 0 if is_restarted else 2)

@@ -6,19 +6,13 @@ import psycopg
 import pytest
 from support.cluster import ROLE_PASSWORD, fetch_rows, fetch_value
 from support.connections import WAIT_UNTIL_VISIBLE, capture_error
+from support.datasets import start_with_items_and_archive
 from support.resources import create_numbers
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster()
-    cluster.create_roles("other", "store")
-    cluster.run_statements(
-        "CREATE TABLE items (id int PRIMARY KEY, stock int)",
-        "INSERT INTO items VALUES (1, 1)",
-        "CREATE TABLE archive (id int PRIMARY KEY, stock int)",
-    )
-    return cluster
+    return start_with_items_and_archive(start_cluster)
 
 
 def test_commit_does_not_take_over_a_schema_of_another_role(start_cluster):

@@ -15,7 +15,7 @@ from support.connections import (
     pass_token,
     run_until_visible,
 )
-from support.datasets import CREATE_ITEMS, SELECT_ITEMS
+from support.datasets import CREATE_ITEMS, SELECT_ITEMS, start_with_items_and_archive
 from support.network_faults import connect_across_partition, heal_partition
 from support.renames import (
     COUNT_ARCHIVE,
@@ -36,14 +36,7 @@ SWAP = ["DROP TABLE items", "ALTER TABLE staging RENAME TO items"]
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster()
-    cluster.create_roles("other", "store")
-    cluster.run_statements(
-        "CREATE TABLE items (id int PRIMARY KEY, stock int)",
-        "INSERT INTO items VALUES (1, 1)",
-        "CREATE TABLE archive (id int PRIMARY KEY, stock int)",
-    )
-    return cluster
+    return start_with_items_and_archive(start_cluster)
 
 
 def publish_across_partition(start_cluster, cleanup, is_cleanup_last):

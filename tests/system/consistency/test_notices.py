@@ -3,7 +3,6 @@
 import os
 import re
 import shutil
-import subprocess
 import time
 import tomllib
 from contextlib import suppress
@@ -32,7 +31,7 @@ from support.connections import (
     connect_with_token,
 )
 from support.datasets import CREATE_SALE_IDS, CREATE_STOCK
-from support.network_faults import block_links, needs_nftables, partition_cluster
+from support.network_faults import block_links, drop_packets, needs_nftables, partition_cluster
 from support.node_states import count_nodes
 
 CREATE_SALES = "CREATE TABLE sales (id int PRIMARY KEY)"
@@ -216,26 +215,17 @@ def test_answer_has_a_notice_while_tcp_to_a_node_is_dropped(start_cluster, proto
     writer, reader, notices = connect_with_token(cluster, 2), connect_with_token(cluster, 0), []
     reader.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     time.sleep(2)
-    address, table_name = cluster.nodes[2]["address"], f"rumordb_test_{os.getpid()}"
+    address = cluster.nodes[2]["address"]
     peer_port = tomllib.loads(get_node_paths(cluster, 2)[0].read_text())["nodes"][2]["peer_port"]
     rules = [
-        f"ip {address_field} {address} meta l4proto {{ {protocols} }} th {port_field} {peer_port} drop"
+        f"ip {address_field} {address} meta l4proto {{ {protocols} }} th {port_field} {peer_port}"
         for address_field in ("saddr", "daddr")
         for port_field in ("sport", "dport")
     ]
-    chain = "\n".join(["type filter hook input priority 0;", *rules])
-    subprocess.run(
-        ["nft", "-f", "-"],
-        input=f"table ip {table_name} {{\nchain input {{\n{chain}\n}}\n}}\n",
-        text=True,
-        check=True,
-    )
-    try:
+    with drop_packets(*rules):
         writer.execute("INSERT INTO sales VALUES (1)")
         time.sleep(20)
         row_count = fetch_value(reader, "SELECT count(*) FROM sales")
-    finally:
-        subprocess.run(["nft", "delete", "table", "ip", table_name], check=True)
     assert row_count == 1 or any("region r2" in notice for notice in notices), (
         f"row_count={row_count}, notices={notices}"
     )

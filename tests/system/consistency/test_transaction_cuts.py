@@ -13,6 +13,7 @@ from support.programs import (
     build_role_dsn,
     run_pg_dump,
 )
+from support.threads import run_thread
 
 ORDER_COUNT = 1000
 
@@ -51,13 +52,8 @@ def run_archiver(cluster):
         while not is_stopped.wait(0.1):
             archive_order(connection, fetch_value(connection, "SELECT min(id) FROM orders"))
 
-    thread = threading.Thread(target=archive_orders)
-    thread.start()
-    try:
+    with run_thread(archive_orders, is_stopped):
         yield
-    finally:
-        is_stopped.set()
-        thread.join()
 
 
 def check_first_dump_has_all_orders(cluster, waits_until_ready):

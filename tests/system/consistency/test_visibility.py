@@ -3,7 +3,6 @@
 import itertools
 import os
 import re
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -26,7 +25,12 @@ from support.connections import (
     fetch_rows_or_sqlstate,
     poll_until,
 )
-from support.network_faults import fail_node_after_heal, needs_nftables, partition_cluster
+from support.network_faults import (
+    fail_node_after_heal,
+    limit_outgoing_bandwidth,
+    needs_nftables,
+    partition_cluster,
+)
 from support.node_states import wait_for_down_nodes, wait_until_node_reports_down_nodes
 
 CREATE_EVENTS = "CREATE TABLE events (id int PRIMARY KEY, state text)"
@@ -68,22 +72,6 @@ def restart_node(cluster, spawn_node, index, process=None):
     process = spawn_node(*get_node_paths(cluster, index))
     wait_until(lambda: is_ready(cluster.nodes[index]), 90, f"n{index} is ready")
     return process
-
-
-@contextmanager
-def limit_outgoing_bandwidth(cluster, index):
-    """Limit the peer connections from node `index` to 300 kB/s."""
-    table = f"rumordb_uplink_{os.getpid()}"
-    rule = (
-        f"ip saddr {cluster.nodes[index]['address']} tcp dport != 5433 tcp sport != 5433 "
-        "ip length > 2000 limit rate over 300 kbytes/second drop"
-    )
-    chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
-    subprocess.run(["nft", f"table ip {table} {{ {chain}; }}"], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["nft", "delete", "table", "ip", table], check=True)
 
 
 @contextmanager

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psycopg
 from support.cluster import fetch_rows, read_panic_messages
+from support.threads import run_thread
 
 RECEIPT_COUNT = 3_000_000
 
@@ -74,13 +75,8 @@ def flip_spill_file_bit(cluster, bit):
                 ):
                     return
 
-    thread = threading.Thread(target=poll_spill_files)
-    thread.start()
-    try:
+    with run_thread(poll_spill_files, is_stopped):
         yield
-    finally:
-        is_stopped.set()
-        thread.join()
 
 
 def assert_sort_is_correct_or_fails_with_sqlstate(start_cluster, bit):

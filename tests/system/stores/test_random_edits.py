@@ -9,9 +9,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from support.cluster import fetch_rows, fetch_value, pause_node
+from support.cluster import fetch_rows, fetch_value
 from support.connections import connect_with_token
-from support.stores import count_problems, start_editing_shop, wait_for_rows, wait_until_complete
+from support.stores import (
+    count_problems,
+    fail_over_during_partition,
+    fail_over_during_pause,
+    start_editing_shop,
+    wait_for_rows,
+    wait_until_complete,
+)
 
 SETUP = (
     "CREATE TABLE events (event_id bigint PRIMARY KEY, store_id int, counter_id int, amount int)",
@@ -74,16 +81,9 @@ def inject_fault(cluster, store, fault, generator, stop):
         store.kill()
         store.start()
     elif fault == "partition":
-        cluster.partition_nodes(gateway)
-        stop.wait(3)
-        store.set_links(1 - gateway)
-        stop.wait(3)
-        cluster.heal_partition()
+        fail_over_during_partition(cluster, store, gateway, stop)
     elif fault == "pause":
-        with pause_node(cluster, gateway):
-            stop.wait(1.5)
-            store.set_links(1 - gateway)
-            stop.wait(3)
+        fail_over_during_pause(cluster, store, gateway, stop)
     elif fault == "gateway":
         cluster.restart_nodes(gateway)
     elif fault == "ddl":

@@ -10,9 +10,15 @@ from contextlib import contextmanager
 
 import psycopg
 import pytest
-from support.cluster import fetch_rows, fetch_value, pause_node
+from support.cluster import fetch_rows, fetch_value
 from support.connections import connect_with_token
-from support.stores import start_store, wait_for_rows, wait_until_complete
+from support.stores import (
+    fail_over_during_partition,
+    fail_over_during_pause,
+    start_store,
+    wait_for_rows,
+    wait_until_complete,
+)
 
 PAYMENTS = "CREATE TABLE payments (sale_id bigint, store_id int, marker text)"
 SETUP = (
@@ -117,16 +123,9 @@ def inject_fault(cluster, store, fault, gateway, stop):
         store.kill()
         store.start()
     elif fault == "pause":
-        with pause_node(cluster, gateway):
-            stop.wait(1.5)
-            store.set_links(1 - gateway)
-            stop.wait(3)
+        fail_over_during_pause(cluster, store, gateway, stop)
     elif fault == "partition":
-        cluster.partition_nodes(gateway)
-        stop.wait(3)
-        store.set_links(1 - gateway)
-        stop.wait(3)
-        cluster.heal_partition()
+        fail_over_during_partition(cluster, store, gateway, stop)
     stop.wait(2)
     yield
     link.stalls_at_large_request = False

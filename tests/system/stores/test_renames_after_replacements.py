@@ -1,9 +1,7 @@
 """A publication follows the rename of its table, whichever tables have had that name before."""
 
 import pytest
-from support.cluster import fetch_rows
-from support.connections import capture_error
-from support.shops import start_shop
+from support.shops import read_items, start_shop
 
 CREATE_WITH_OTHER_COLUMN = "CREATE TABLE items (item_id int PRIMARY KEY, unit_price int)"
 CREATE_WITH_EQUAL_COLUMNS = "CREATE TABLE items (item_id int PRIMARY KEY, price int)"
@@ -12,14 +10,6 @@ ARCHIVE = "ALTER TABLE items RENAME TO items_2024"
 ROTATION = (
     "ALTER TABLE items RENAME TO items_2025; CREATE TABLE items (LIKE items_2025 INCLUDING ALL)"
 )
-
-
-def read_items(store, till):
-    """Return the rows of `local.items` after the next updates, or the SQLSTATE of the query."""
-    store.wait_for_copy_updates(4)
-    query = "SELECT * FROM local.items ORDER BY 1"
-    error = capture_error(till, query)
-    return error.sqlstate if error else fetch_rows(till, query)
 
 
 @pytest.mark.parametrize(

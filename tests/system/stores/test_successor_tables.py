@@ -4,7 +4,7 @@ import pytest
 from support.cluster import fetch_rows
 from support.connections import capture_error, create_ordinary_role
 from support.loading import back_up_and_restore
-from support.shops import REJECTIONS, start_shop
+from support.shops import REJECTIONS, read_items, start_shop
 from support.stores import list_sale_ids, wait_until_complete
 from support.upgrades import upgrade_nodes, use_previous_release
 
@@ -116,14 +116,6 @@ PASS_THROUGH_NAME = (
 SCRATCH_COPY = ("CREATE TABLE items (LIKE products INCLUDING ALL)", "DROP TABLE items")
 ROTATION = f"""{RENAME_ITEMS}; CREATE TABLE items (LIKE products INCLUDING ALL);
     INSERT INTO items VALUES (4, 40)"""
-
-
-def read_items(store, till):
-    """Return the rows of `local.items` after the next updates, or the SQLSTATE of the query."""
-    store.wait_for_copy_updates(4)
-    query = "SELECT * FROM local.items ORDER BY 1"
-    error = capture_error(till, query)
-    return error.sqlstate if error else fetch_rows(till, query)
 
 
 @pytest.mark.parametrize(

@@ -28,15 +28,21 @@ def test_sale_in_a_zeroed_last_file_is_rejected(start_cluster, start_store, is_a
     wait_for_rows(till, "SELECT sale_id FROM local.sales", [(2,)])
 
 
-@pytest.mark.parametrize("damage", ["zeroed", "truncated", "missing"])
-def test_sale_at_the_lost_end_of_the_outbox_is_rejected(start_cluster, start_store, damage):
-    _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
+def insert_two_offline_sales(store, till):
+    """Return the path of the last outbox file, and its contents after the first sale."""
     store.set_links()
     till.execute("INSERT INTO sales VALUES (1, 17)")
     path = max(store.data_directory.glob("outbox/0*"))
     first_frame = path.read_bytes()
     till.execute("INSERT INTO sales VALUES (2, 17)")
     assert list_sale_ids(till, "local.sales") == [1, 2]
+    return path, first_frame
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "truncated", "missing"])
+def test_sale_at_the_lost_end_of_the_outbox_is_rejected(start_cluster, start_store, damage):
+    _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
+    path, first_frame = insert_two_offline_sales(store, till)
     store.kill()
     if damage == "missing":
         path.unlink()
@@ -58,12 +64,7 @@ def test_sale_at_the_lost_end_of_the_outbox_is_rejected(start_cluster, start_sto
 
 def test_forwarded_sale_at_the_lost_end_of_the_outbox_is_not_rejected(start_cluster, start_store):
     _, store, office, till = start_shop(start_cluster, start_store, memory_mib=256)
-    store.set_links()
-    till.execute("INSERT INTO sales VALUES (1, 17)")
-    path = max(store.data_directory.glob("outbox/0*"))
-    first_frame = path.read_bytes()
-    till.execute("INSERT INTO sales VALUES (2, 17)")
-    assert list_sale_ids(till, "local.sales") == [1, 2]
+    path, first_frame = insert_two_offline_sales(store, till)
     store.set_links(0)
     store.wait_until_forwarded()
     store.kill()

@@ -9,7 +9,7 @@ import pytest
 
 from support.cluster import fetch_rows, get_binary_path
 from support.conflicts import fetch_conflicts
-from support.connections import connect_with_token
+from support.connections import connect_separate_client, connect_with_token
 from support.network_faults import heal_cluster
 from support.node_states import wait_for_down_nodes
 
@@ -96,3 +96,15 @@ def restart_with_faketime(cluster, index, variables):
         *map(str, cluster.start_options),
     ]
     subprocess.run(command, env=environment, check=True, capture_output=True, timeout=120)
+
+
+def start_stock_with_clock_offset(start_cluster, offset_seconds):
+    """Return a cluster with one row in `stock` and a clock offset at n0, and separate clients at n0 and n1."""
+    cluster = start_cluster()
+    restart_with_clock_offset(cluster, 0, offset_seconds)
+    cluster.run_statements(
+        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
+        "INSERT INTO stock VALUES (1, 100)",
+        index=1,
+    )
+    return cluster, connect_separate_client(cluster, 0), connect_separate_client(cluster, 1)

@@ -201,3 +201,15 @@ def unprepared_connection(default_cluster):
 
 
 CREATE_ITEM_PRICES = "CREATE TABLE items (id int PRIMARY KEY, price int)"
+
+
+def start_with_items_and_archive(start_cluster):
+    """Return a cluster with the roles `other` and `store`, one row in `items`, and an empty `archive`."""
+    cluster = start_cluster()
+    cluster.create_roles("other", "store")
+    cluster.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, stock int)",
+        "INSERT INTO items VALUES (1, 1)",
+        "CREATE TABLE archive (id int PRIMARY KEY, stock int)",
+    )
+    return cluster

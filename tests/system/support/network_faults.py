@@ -157,12 +157,21 @@ def block_link(cluster, first_index, second_index):
             os.kill(process_id, signal.SIGUSR1)
 
 
-@contextmanager
 def limit_incoming_bandwidth(cluster, index):
     """Limit the peer connections to node `index` to 300 kB/s."""
-    table = f"rumordb_link_{os.getpid()}"
+    return limit_peer_bandwidth("daddr", cluster.nodes[index]["address"])
+
+
+def limit_outgoing_bandwidth(cluster, index):
+    """Limit the peer connections from node `index` to 300 kB/s."""
+    return limit_peer_bandwidth("saddr", cluster.nodes[index]["address"])
+
+
+@contextmanager
+def limit_peer_bandwidth(address_field, address):
+    table = f"rumordb_link_{address_field}_{os.getpid()}"
     rule = (
-        f"ip daddr {cluster.nodes[index]['address']} tcp dport != 5433 tcp sport != 5433 "
+        f"ip {address_field} {address} tcp dport != 5433 tcp sport != 5433 "
         "ip length > 2000 limit rate over 300 kbytes/second drop"
     )
     chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"

@@ -4,7 +4,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from support.cluster import wait_until
+from support.cluster import fetch_rows, wait_until
+from support.connections import capture_error
 from support.stores import Store
 
 TABLES = (
@@ -56,3 +57,11 @@ def start_shop(
     cluster.run_statements(*setup)
     store = start_store(cluster, *grants)
     return cluster, store, cluster.connect(node_count - 1), store.connect()
+
+
+def read_items(store, till):
+    """Return the rows of `local.items` after the next updates, or the SQLSTATE of the query."""
+    store.wait_for_copy_updates(4)
+    query = "SELECT * FROM local.items ORDER BY 1"
+    error = capture_error(till, query)
+    return error.sqlstate if error else fetch_rows(till, query)

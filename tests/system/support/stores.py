@@ -16,6 +16,7 @@ from support.cluster import (
     fetch_rows,
     fetch_value,
     get_binary_path,
+    pause_node,
     read_panic_messages,
     run_admin,
     wait_until,
@@ -294,3 +295,20 @@ def count_problems(connection):
     """Return the numbers of conflicts and of rejections."""
     tables = ["system.conflicts", "system.store_rejections"]
     return tuple(fetch_value(connection, f"SELECT count(*) FROM {table}") for table in tables)
+
+
+def fail_over_during_partition(cluster, store, gateway, stop):
+    """Cut off node `gateway`, and link `store` to the other gateway. The event `stop` ends the waits."""
+    cluster.partition_nodes(gateway)
+    stop.wait(3)
+    store.set_links(1 - gateway)
+    stop.wait(3)
+    cluster.heal_partition()
+
+
+def fail_over_during_pause(cluster, store, gateway, stop):
+    """Pause node `gateway`, and link `store` to the other gateway. The event `stop` ends the waits."""
+    with pause_node(cluster, gateway):
+        stop.wait(1.5)
+        store.set_links(1 - gateway)
+        stop.wait(3)

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from support.clocks import CLOCK_OFFSETS, restart_with_clock_offset
+from support.clocks import CLOCK_OFFSETS, restart_with_clock_offset, start_stock_with_clock_offset
 from support.cluster import fetch_rows, wait_until
 from support.conflicts import count_conflicts_by_kind, fetch_conflicts
 from support.connections import (
@@ -113,14 +113,7 @@ def test_insert_over_an_unseen_deletion_is_listed_after_a_restart_in_a_partition
 @pytest.mark.parametrize("is_partitioned", [True, False], ids=["partition", "no_fault"])
 def test_insert_over_an_unseen_deletion_is_listed(start_cluster, is_partitioned, offset_seconds):
     """Only the first inserts of a connection have seen all that is visible at its node."""
-    cluster = start_cluster()
-    restart_with_clock_offset(cluster, 0, offset_seconds)
-    cluster.run_statements(
-        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
-        "INSERT INTO stock VALUES (1, 100)",
-        index=1,
-    )
-    inserter, deleter = (connect_separate_client(cluster, index) for index in (0, 1))
+    cluster, inserter, deleter = start_stock_with_clock_offset(start_cluster, offset_seconds)
     if is_partitioned:
         partition_cluster(cluster, [0], inserter, deleter)
     inserter.execute("INSERT INTO stock VALUES (2, 0)")

@@ -14,7 +14,7 @@ from support.connections import (
     create_engine,
     format_token_statement,
 )
-from support.datasets import QUALIFIERS
+from support.datasets import QUALIFIERS, start_with_items_and_archive
 from support.network_faults import isolate_first_node
 from support.node_states import count_nodes, wait_for_down_nodes
 from support.renames import COUNT_ARCHIVE
@@ -22,14 +22,7 @@ from support.renames import COUNT_ARCHIVE
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster()
-    cluster.create_roles("other", "store")
-    cluster.run_statements(
-        "CREATE TABLE items (id int PRIMARY KEY, stock int)",
-        "INSERT INTO items VALUES (1, 1)",
-        "CREATE TABLE archive (id int PRIMARY KEY, stock int)",
-    )
-    return cluster
+    return start_with_items_and_archive(start_cluster)
 
 
 @pytest.mark.parametrize("has_token", [False, True], ids=["tokenless", "control_token"])

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from support.clocks import CLOCK_OFFSETS, restart_with_clock_offset
+from support.clocks import CLOCK_OFFSETS, start_stock_with_clock_offset
 from support.cluster import fetch_rows, fetch_value
 from support.conflicts import fetch_conflicts, fetch_lost_values, run_concurrently
 from support.connections import connect_separate_client, connect_two_clients, run_until_visible
@@ -226,14 +226,7 @@ def test_inserted_value_of_an_upsert_is_stored_or_listed(start_cluster, action):
 @CLOCK_OFFSETS
 def test_upsert_over_an_unseen_deletion_is_listed(start_cluster, offset_seconds):
     """The deletion follows the start of the partition, and precedes the upsert by milliseconds."""
-    cluster = start_cluster()
-    restart_with_clock_offset(cluster, 0, offset_seconds)
-    cluster.run_statements(
-        "CREATE TABLE stock (id int PRIMARY KEY, quantity int)",
-        "INSERT INTO stock VALUES (1, 100)",
-        index=1,
-    )
-    inserter, deleter = (connect_separate_client(cluster, index) for index in (0, 1))
+    cluster, inserter, deleter = start_stock_with_clock_offset(start_cluster, offset_seconds)
     partition_cluster(cluster, [0], inserter, deleter)
     deleter.execute("DELETE FROM stock WHERE id = 1")
     inserter.execute(
