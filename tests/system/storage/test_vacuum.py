@@ -132,19 +132,22 @@ def test_vacuum_returns_during_expiries_beside_refreshed_keys(start_cluster):
         "CREATE TABLE visits (id int PRIMARY KEY, secret bytea, hit_count int DEFAULT 0,"
         " seen_at timestamptz NOT NULL DEFAULT '2100-01-01')"
         " WITH (retention_column = seen_at, retention_period = '5 s')",
-        "INSERT INTO visits (id, seen_at)"
-        " SELECT -id, now() + id * interval '0.2 s' FROM generate_series(1, 2500) AS id",
         "INSERT INTO visits (id) SELECT generate_series(1, 2000)",
     )
     connection, notices = connect_with_notices(cluster, 0, has_token=True)
-    secret, start_time = insert_secret(connection, "visits"), time.monotonic()
+    secret = insert_secret(connection, "visits")
+    # The upserts precede the expiries, each of which would make the next upsert replay the history of its keys.
     for _ in range(500):
         connection.execute(
             "INSERT INTO visits (id, seen_at) SELECT id, now() FROM generate_series(1, 2000) AS id"
             " ON CONFLICT (id) DO UPDATE SET hit_count = visits.hit_count + 1"
         )
+    connection.execute(
+        "INSERT INTO visits (id, seen_at)"
+        " SELECT -id, now() + id * interval '0.2 s' FROM generate_series(1, 2500) AS id"
+    )
     # Maintenance applies an expiry 60 s after its commit.
-    time.sleep(max(0, start_time + 85 - time.monotonic()))
+    time.sleep(85)
     connection.execute("DELETE FROM visits WHERE id IN (0, 1)")
     connection.execute("CALL rumordb.wait_until_visible()")
     assert find_files(cluster, secret)
