@@ -130,14 +130,7 @@ impl UnreadRows {
             self.own_writers.retain(|_, writers| {
                 writers.iter().flatten().any(|&id| !replicated.contains_commit(id))
             });
-            // Most inserted rows are never updated.
-            if self.own_writers.len() > MAX_ROW_COUNT / 2 {
-                self.own_writers.retain(|(_, column), _| column.is_some());
-            }
-            if self.own_writers.len() > MAX_ROW_COUNT / 2 {
-                self.own_writers.clear();
-            }
-            self.own_writers.shrink_to(2 * MIN_PRUNED_ROW_COUNT);
+            self.remove_own_writers(MAX_ROW_COUNT / 2);
             self.pruned_count = self.own_writers.len();
         }
         self.pending_cells.clear();
