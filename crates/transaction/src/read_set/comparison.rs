@@ -384,7 +384,11 @@ impl Selections {
         // The cut of a query can hold the staged rows of a copy, but it has shown those of the source.
         let (rows, is_complete) = match (self.find_copy_source(schema.id, cut), replaced) {
             (_, Some(replaced)) if replaced.has_equal_keys => {
-                (read_converted_rows(reader, [&replaced.schema, schema], keys, cut).await?, true)
+                // If `replaced` is a copy that has taken over the query, `cut` has the rows in its source.
+                let source = self.find_copy_source(replaced.schema.id, cut);
+                let source = source.filter(|source| source.has_equal_keys && !source.is_purged);
+                let selected_schema = source.map_or(&replaced.schema, |source| &source.schema);
+                (read_converted_rows(reader, [selected_schema, schema], keys, cut).await?, true)
             }
             (_, Some(_)) => return Err(build_discarded_table_error(schema)),
             (Some(source), None) => {
