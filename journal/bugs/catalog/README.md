@@ -82,3 +82,4 @@ These entries cover DDL beside other sessions, renames, reloads and privileges.
 - [A column name with two quotes made every backup fail](quotes-in-formatted-definitions.md)
 - [A replaced function or view added `now()` to a materialized view](replacement-below-a-materialized-view.md)
 - [Faults of other nodes failed a first load, or hid a copy from its own node](faults-of-other-nodes-behind-a-fence.md)
+- [A first load committed behind a replaced fence that a node had missed](incomplete-replacement-of-a-fence.md)

@@ -88,7 +88,7 @@ impl Session {
             };
             replacement_count += 1;
             guard.replace_fence(fence, rand::random()).await;
-            if fence.is_contended {
+            if fence.is_contended || !fence.is_complete {
                 break;
             }
             let wait = wait_for_acknowledged_commits(&self.node.replication, &self.token.vector);
