@@ -107,3 +107,6 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A request at a paused node overwrote its client's later write without a conflict](request-in-the-socket-of-a-paused-node.md)
 - [A test of unread upserts raced with the visibility of a commit](upsert-test-raced-with-visibility.md)
 - [The tracking of indirect values listed false conflicts, and missed one](indirect-values-counted-too-widely.md)
+- [A connection at a cut-off node conflicted with its own recent write](recent-unread-writes-were-evicted.md)
+- [A lost update was not listed after a copy, an increment and a reload](reload-of-a-copy-with-moved-queries.md)
+- [Five kinds of lost update are not listed (open)](untracked-sources-of-shown-values.md)

@@ -30,6 +30,9 @@ The arrival also counts as the start of the commit's wait in the queue, so an in
 A node cannot see a delay in the network, in a proxy or of its whole machine: such a request equals a new one. A wait of under 1 s, a pause that starts between the read of the request and the choice of its cut,
 a later write within 50 ms of the request (the tolerance of the two clocks), further input behind the request, and a transaction with DDL or a large write are not covered either. A serial order still explains each result, because a request without a response may take effect at any later time.
 
+A later independent test (by a model) showed the case of further input, which the docs had omitted. `tcpi_last_data_recv` is the arrival of a socket's last data, so a pipelined request makes the first one look new.
+So does a request of 200 KB, presumably because its end arrives only when the node reads again. No fix was tried. It needs the arrival of the first unread byte, as from `SO_TIMESTAMPING`.
+
 The finder's script resends at once and resumes the node at once, so it still fails. It passes if the client first waits 1.5 s for a response.
 
 ## Cost
@@ -38,4 +41,4 @@ Each node wakes twice a second. In a cluster with other commits, such a request 
 
 ## Tests
 
-`tests/system/writes/test_late_requests.py`. Its case with a proxy is expected to fail.
+`tests/system/writes/test_late_requests.py`. Its cases with a proxy and with further input are expected to fail.

@@ -159,3 +159,32 @@ def test_request_that_a_proxy_delays_lists_the_later_value(start_cluster):
         is_forwarding.set()
         finish_requests(first, second)
     assert_value_is_current_or_listed(second, "stock", "quantity", 1, 2)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="only the arrival of a socket's last data is known"
+)
+@pytest.mark.parametrize("variant", ["pipelined_request", "long_request"])
+def test_late_request_with_further_input_lists_the_later_value(start_cluster, variant):
+    cluster = start_stock_cluster(start_cluster)
+    first, second = prepare_writers(cluster.connect(0), cluster.connect(1))
+
+    def send_request(statement):
+        first.pgconn.send_query_params(statement.encode(), [])
+        first.pgconn.pipeline_sync()
+        first.pgconn.flush()
+
+    # 200 KB exceed the initial receive window.
+    padding = " " * (200_000 if variant == "long_request" else 0)
+    first.pgconn.enter_pipeline_mode()
+    with pause_all_threads(cluster, 0):
+        send_request(FIRST_UPDATE + padding)
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+        second.execute(FIRST_UPDATE)
+        second.execute(SECOND_UPDATE)
+        time.sleep(1)
+        if variant == "pipelined_request":
+            send_request("SELECT 1")
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+    wait_until(lambda: fetch_rows(second, "SELECT quantity FROM stock WHERE id = 1") == [(1,)])
+    assert_value_is_current_or_listed(second, "stock", "quantity", 1, 2)
