@@ -14,13 +14,23 @@ const STORED_SPAN: Span = Span {
 /// Returns `node` with a mark on each literal that is an operand of `+`. Formatting it loses the marks.
 pub fn mark_stored_addends<T: VisitMut>(mut node: T) -> T {
     let _ = ast::visit_expressions_mut(&mut node, |expression| {
-        if let Expr::BinaryOp { left, op: BinaryOperator::Plus, right } = expression {
+        if let Expr::BinaryOp { left, op, right } = expression
+            && is_addition(op)
+        {
             mark_literal(left);
             mark_literal(right);
         }
         ControlFlow::<()>::Continue(())
     });
     node
+}
+
+/// Returns whether `operator` is `+` or `OPERATOR(pg_catalog.+)`.
+pub(crate) fn is_addition(operator: &BinaryOperator) -> bool {
+    match operator {
+        BinaryOperator::PGCustomBinaryOperator(name) => name[..] == ["pg_catalog", "+"],
+        _ => *operator == BinaryOperator::Plus,
+    }
 }
 
 fn mark_literal(expression: &mut Expr) {

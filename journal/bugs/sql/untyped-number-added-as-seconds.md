@@ -14,5 +14,6 @@
 
 **A regression.** A later independent test (by a model) found that a definition of release 465115b8 with such a literal failed after the upgrade. No write to a table with such a `CHECK` succeeded, and a `CHECK` cannot be dropped.
 The parsers of stored text now mark these literals, and the binder reads a marked one as an interval again. Reading it as days would change the recorded column types of views.
+That fix first missed the spelling `OPERATOR(pg_catalog.+)`, as a further independent test (by a model) showed.
 
 **What remains.** A new definition is checked in its stored form, so it adds seconds too. Its refusal would also fail the restore of an earlier backup. `sql/test_untyped_day_counts.py` has the expected failure.

@@ -36,6 +36,7 @@ def test_stored_definitions_with_an_untyped_number_work_after_an_upgrade(start_c
         """CREATE TABLE orders (id int PRIMARY KEY, day date, due date DEFAULT current_date + '30',
             CHECK (due <= ('30') + day))""",
         "CREATE VIEW dues AS SELECT day + '30' AS due FROM orders",
+        "CREATE VIEW qualified_dues AS SELECT day OPERATOR(pg_catalog.+) '30' AS due FROM orders",
         "CREATE MATERIALIZED VIEW last_due AS SELECT max(day + '30') AS due FROM orders",
         "CREATE FUNCTION add_term(day date) RETURNS timestamp LANGUAGE sql RETURN day + '30'",
         "CREATE FUNCTION get_due(day date) RETURNS timestamp LANGUAGE sql AS $$ SELECT day + '30' $$",
@@ -48,6 +49,7 @@ def test_stored_definitions_with_an_untyped_number_work_after_an_upgrade(start_c
     assert get_sqlstate(connection, "UPDATE orders SET due = day + 1") == "23514"
     for query in [
         "TABLE dues",
+        "TABLE qualified_dues",
         "TABLE last_due",
         "SELECT add_term(day) FROM orders",
         "SELECT get_due(day) FROM orders",

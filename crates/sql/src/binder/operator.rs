@@ -14,7 +14,7 @@ use super::scope::Scope;
 use super::typed::{BOOLEAN, DOUBLE_PRECISION, INTERVAL, SqlType, TEXT, Typed};
 use super::{Binder, build_unsupported_error, fail};
 use crate::functions::internal::InternalFunction;
-use crate::stored_literals::is_stored_addend;
+use crate::stored_literals::{is_addition, is_stored_addend};
 use crate::{build_arithmetic, wrap_error};
 
 impl Binder<'_> {
@@ -109,7 +109,7 @@ impl Binder<'_> {
         let (mut left, mut right) =
             (self.bind_expression(left, scope)?, self.bind_expression(right, scope)?);
         // A refusal would stop all writes to a table whose `CHECK` an earlier release has stored.
-        if is_stored && *operator == BinaryOperator::Plus {
+        if is_stored && is_addition(operator) {
             let date = SqlType::Scalar(ColumnType::Date);
             if right.sql_type == date && left.as_text_literal().is_some() && may_be_day_count(&left)
             {
