@@ -149,7 +149,7 @@ Add a new entry to the list on this page, or to that of its subject.
 - [Where the time goes at full size](design/where-the-time-goes.md)
 - [The main job on thirty machines, before and after the work on speed](design/speed-on-thirty-machines.md)
 - [The stalls of the main job on thirty machines](design/stalls-on-thirty-machines.md)
-- [What the fixes of the collapse, the conflicts and the stores cost](design/cost-of-the-fixes.md)
+- [What the fixes cost](design/cost-of-the-fixes.md)
 - [What the correctness fixes cost the main workload](design/cost-of-the-correctness-fixes.md)
 
 ### Tests and code structure
