@@ -25,7 +25,7 @@ mod slices;
 pub(crate) use cache::{
     Audience, CacheReader, ChangedKeys, DimensionChanges, DimensionColumns, DimensionRow,
     DimensionRows, MISSING_LABEL_STATE, RefreshCut, RowReader, list_later_changes,
-    subscribe_to_changed_keys, wait_for_publication,
+    subscribe_to_changed_keys,
 };
 pub use cache::{
     count_dimension_requests, count_spilled_blocks, count_uncached_segments, limit_dimension_cache,

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::cache::{RETENTION_PERIOD, ViewCache};
 use super::view::View;
-use crate::lookup::{RefreshCut, wait_for_publication};
+use crate::lookup::RefreshCut;
 use crate::physical::FusedScanExec;
 use crate::specification::ScanSpecification;
 
@@ -55,7 +55,6 @@ pub(super) async fn maintain_periodically(executor: Weak<Executor>) {
             let (Some(executor), Some(view)) = (executor.upgrade(), view.upgrade()) else {
                 continue;
             };
-            wait_for_publication(&executor).await;
             let start_time = Instant::now();
             let run = run_if_due(executor, view, node, &mut last_runs);
             if let Ok(Err(error)) = timeout(RUN_TIMEOUT, run).await {
@@ -84,9 +83,6 @@ async fn run_steps(view: &View, executor: &Arc<Executor>) -> SqlResult<()> {
         (executor.get_network().get_node_id(), executor.get_node_state::<ViewCache>());
     let standby_lock = executor.get_node_state::<StandbyLock>();
     loop {
-        if !view.has_served_query() {
-            wait_for_publication(executor).await;
-        }
         let mut _standby_guard = None;
         // Queries can wait for the steps of the views that this node serves, and none for those of a standby.
         while !view.has_served_query() && _standby_guard.is_none() {

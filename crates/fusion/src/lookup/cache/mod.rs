@@ -40,7 +40,6 @@ mod key_reads;
 mod key_source;
 mod key_union;
 mod protocol;
-mod publication_wait;
 mod reader;
 mod refresh;
 mod relay;
@@ -57,7 +56,6 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 pub(crate) use histories::{ChangedKeys, list_later_changes, subscribe_to_changed_keys};
-pub(crate) use publication_wait::wait_for_publication;
 pub(crate) use reader::CacheReader;
 pub(crate) use row_reader::{
     Audience, DimensionChanges, DimensionColumns, DimensionRow, DimensionRows, MISSING_LABEL_STATE,

@@ -21,7 +21,6 @@ use super::gather::{RowCaller, prefers_key_reads, uses_relays};
 use super::histories::Histories;
 use super::history_relay::create_caller;
 use super::protocol::{RowRequest, RowResponse};
-use super::publication_wait::wait_for_publication;
 use super::row_reader::RefreshCut;
 use super::shared_changes::SharedChanges;
 use super::state::{
@@ -119,7 +118,6 @@ pub(super) async fn refresh_periodically(executor: Weak<Executor>) {
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() % interval.as_micros();
         tokio::time::sleep(interval - Duration::from_micros(phase as u64)).await;
         let Some(executor) = executor.upgrade() else { return };
-        wait_for_publication(&executor).await;
         let advances_label = advance_time.elapsed() + interval / 2 >= REFRESH_INTERVAL;
         if advances_label {
             advance_time = Instant::now();
