@@ -1,5 +1,6 @@
 """Commits that depend on a lost commit are void, and have no effect."""
 
+import json
 import os
 import shutil
 import signal
@@ -31,6 +32,7 @@ from support.datasets import CREATE_SALE_IDS, CREATE_STOCK
 from support.disk_faults import replace_in_files
 from support.erasure import find_files, run_vacuum
 from support.lost_nodes import (
+    SETUP_ATTEMPT_COUNT,
     count_sales,
     replace_disks_and_wait_for_seal,
     start_with_partial_commit,
@@ -445,18 +447,29 @@ def test_drop_column_that_follows_its_dependent_insert_leaves_no_conflict(start_
     assert fetch_rows(writer, "SELECT kind FROM system.conflicts") == []
 
 
+def start_with_partial_insert(start_cluster):
+    """Return six nodes whose killed n0 and n3 have the only log copies of an insert."""
+    for _ in range(SETUP_ATTEMPT_COUNT):
+        cluster = start_cluster(6, memory_mib=256)
+        use_near_mirrors(cluster)  # Otherwise n1 has the whole commit in its log.
+        cluster.run_statements(CREATE_SALE_IDS)
+        cluster.partition_nodes(0, 1, 3)
+        wait_until(lambda cluster=cluster: count_nodes(cluster, 0, "down") == 3)
+        writer, observer = connect_with_token(cluster, 0), connect_with_token(cluster, 1)
+        writer.execute("INSERT INTO sales SELECT generate_series(1, 100)")
+        writer.execute("CALL rumordb.wait_until_visible()")
+        time.sleep(1)
+        cluster.kill_nodes(0, 3)
+        # If n3 replies 8 ms late, n0 also sends the commit to the log of n1, and it cannot become void.
+        if not json.loads(fetch_value(observer, "SHOW rumordb.held_commits"))["log"]:
+            return cluster
+        cluster.kill_nodes()
+    raise AssertionError(f"n1 mirrored the commit in each of {SETUP_ATTEMPT_COUNT} clusters")
+
+
 def test_lost_commit_conflicts_survive_the_removal_of_dead_nodes(start_cluster):
     """n0, n1 and n2 store the same partitions. n0 and its mirror n3 lose their disks, and n1 keeps some rows."""
-    cluster = start_cluster(6, memory_mib=256)
-    use_near_mirrors(cluster)  # Otherwise n1 has the whole commit in its log.
-    cluster.run_statements(CREATE_SALE_IDS)
-    cluster.partition_nodes(0, 1, 3)
-    wait_until(lambda: count_nodes(cluster, 0, "down") == 3)
-    writer = connect_with_token(cluster, 0)
-    writer.execute("INSERT INTO sales SELECT generate_series(1, 100)")
-    writer.execute("CALL rumordb.wait_until_visible()")
-    time.sleep(1)
-    cluster.kill_nodes(0, 3)
+    cluster = start_with_partial_insert(start_cluster)
     for index in (0, 3):
         shutil.rmtree(cluster.nodes[index]["data_directory"])
     cluster.heal_partition()
