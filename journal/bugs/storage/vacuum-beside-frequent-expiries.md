@@ -31,3 +31,15 @@ The CI run was still in those upserts when its nodes were stopped.
 
 **Change.** The rows that expire are inserted after the upserts, and `VACUUM` starts 85 s later. The counts, the timeout and the assertions are the same, and the test takes 150 s instead of 100 s.
 With the original bug restored (`reclaim_segment` first and without pauses), `VACUUM` exceeded its timeout in one run of one. Without it, four runs of four passed.
+
+## The rewritten test exceeded its timeout
+
+**Found by** CI, once, beside a build with a higher CPU priority. `VACUUM` exceeded its timeout of 60 s.
+
+**Measurement.** The rewrite did not reduce the margin. In two concurrent runs of each form, `VACUUM` took 6.4 and 6.5 s in the new one, and 15 and 18 s in the earlier one.
+Both forms start it about 85 s after the insert of the rows that expire.
+
+**Cause.** Not reproduced. The test asserts a duration, but ran in the pool with the lower priority. A check of a segment that began at a nice value of 12 cannot be interrupted,
+so CPU starvation can delay `VACUUM`. The test took 207 s, which leaves the usual 60 s for its upserts, so those were not starved.
+
+**Change.** The test has the marker `load_sensitive`. Its workload, timeout and assertions are the same.

@@ -125,6 +125,7 @@ def test_vacuum_returns_after_many_dropped_tables(start_cluster):
     assert (notices, find_files(cluster, secret)) == ([], [])
 
 
+@pytest.mark.load_sensitive
 def test_vacuum_returns_during_expiries_beside_refreshed_keys(start_cluster):
     """The negative ids cause one expiry a second. The positive ones have 500 upserts each."""
     cluster = start_cluster(memory_mib=1024)
