@@ -78,3 +78,4 @@ These entries cover `rumordb load`, backups, drivers and connection pools.
 - [An undecodable Parquet page stopped a load after it had committed rows](undecodable-parquet-page.md)
 - [`rumordb load` read the JSON object `{}` as an empty array](json-object-loaded-as-an-array.md)
 - [`rumordb load` removed U+FEFF from the first value of each CSV block](load-strips-a-mark-from-values.md)
+- [Three storage tests failed after a stall of their node](storage-tests-fail-after-a-stall.md)

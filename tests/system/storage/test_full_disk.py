@@ -383,6 +383,7 @@ def test_vacuum_needs_no_space_for_expired_rows(small_cluster, free_mib):
         wait_for_expiry(connection, table)
     time.sleep(3)
     limit_free_space(small_cluster, free_mib)
+    notices.clear()
     connection.execute("VACUUM")
     assert notices == []
 
@@ -400,6 +401,7 @@ def test_vacuum_needs_no_space_for_rows_that_have_just_expired(small_cluster):
     limit_free_space(small_cluster, 48)
     connection.execute(f"ALTER TABLE events SET ({RETENTION})")
     wait_for_expiry(connection, "events")
+    notices.clear()
     connection.execute("VACUUM")
     assert notices == []
 
@@ -423,6 +425,7 @@ def test_vacuum_leaves_space_for_inserts_beside_expired_rows(small_cluster, dele
     connection.execute(f"ALTER TABLE events SET ({RETENTION})")
     wait_for_expiry(connection, "events")
     writer, insert_errors = small_cluster.connect(), []
+    notices.clear()
     with ThreadPoolExecutor(1) as executor:
         vacuum = executor.submit(capture_error, connection, "VACUUM")
         for row_id in itertools.takewhile(lambda _: not vacuum.done(), itertools.count()):
@@ -473,6 +476,7 @@ def check_vacuum_beside_refreshed_keys(small_cluster, upsert_count, vacuum_conte
     wait_for_expiry(connection, "events")
     time.sleep(3)
     limit_free_space(small_cluster, 48)
+    notices.clear()
     with vacuum_context:
         connection.execute("VACUUM")
     assert notices == []

@@ -47,6 +47,29 @@ def remove_second_half(path):
     os.truncate(path, path.stat().st_size // 2)
 
 
+def kill_with_rows_in_log(cluster, pattern):
+    """Insert 100 rows and kill the node. Repeat that if a checkpoint has removed any from the log.
+
+    Return the file that matches `pattern` and contains those rows, and the row count of `sales`.
+    """
+    directory = Path(cluster.nodes[0]["data_directory"], "storage")
+    for first_id in range(0, 1000, 100):
+        receipts = [os.urandom(16) for _ in range(100)]
+        with connect_with_token(cluster, 0) as writer:
+            for row in enumerate(receipts, first_id):
+                writer.execute("INSERT INTO sales VALUES (%s, %s)", row)
+                time.sleep(0.02)
+            writer.execute("CALL rumordb.wait_until_visible()")
+        time.sleep(3)  # The commit log releases the commits.
+        cluster.kill_nodes()
+        for path in directory.glob(pattern):
+            contents = path.read_bytes()
+            if all(receipt in contents for receipt in receipts):
+                return path, first_id + 100
+        cluster.start_nodes()
+    pytest.fail(f"no {pattern} file contained the last 100 rows in 10 attempts")
+
+
 @pytest.mark.parametrize(
     ("pattern", "damage_file"),
     [
@@ -62,20 +85,14 @@ def test_single_node_answers_queries_after_damage_in_a_storage_log(
     start_cluster, spawn_node, pattern, damage_file
 ):
     cluster = start_cluster(node_count=1, memory_mib=256)
-    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY)")
-    writer = connect_with_token(cluster, 0)
-    for index in range(100):
-        writer.execute("INSERT INTO sales VALUES (%s)", [index])
-        time.sleep(0.02)
-    writer.execute("CALL rumordb.wait_until_visible()")
-    time.sleep(3)  # The commit log releases the commits.
-    cluster.kill_nodes()
-    paths = Path(cluster.nodes[0]["data_directory"], "storage").glob(pattern)
-    damage_file(max(paths, key=lambda path: path.stat().st_size))
+    cluster.run_statements("CREATE TABLE sales (id int PRIMARY KEY, receipt bytea)")
+    path, row_count = kill_with_rows_in_log(cluster, pattern)
+    damage_file(path)
     spawn_node(*get_node_paths(cluster, 0))
     wait_until(lambda: try_connect(cluster, 0))
     reader, query = connect_with_token(cluster, 0), "SELECT count(*) FROM sales"
-    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), [(100,)], 15) == [(100,)]
+    expected = [(row_count,)]
+    assert poll_until(lambda: fetch_rows_or_sqlstate(reader, query), expected, 15) == expected
 
 
 def start_with_lost_log_records(start_cluster, spawn_node):
