@@ -36,7 +36,7 @@ With the original bug restored (`reclaim_segment` first and without pauses), `VA
 
 **Found by** CI, once, beside a build with a higher CPU priority. `VACUUM` exceeded its timeout of 60 s.
 
-**Measurement.** The rewrite did not reduce the margin. In two concurrent runs of each form, `VACUUM` took 6.4 and 6.5 s in the new one, and 15 and 18 s in the earlier one.
+**Measurement.** The rewrite did not reduce the margin. `VACUUM` took 6.3 to 7.3 s in six runs of the new form, and 15 and 18 s in two of the earlier one.
 Both forms start it about 85 s after the insert of the rows that expire.
 
 **Cause.** Not reproduced. The test asserts a duration, but ran in the pool with the lower priority. A check of a segment that began at a nice value of 12 cannot be interrupted,
