@@ -194,3 +194,33 @@ and commit a042a5a4 never ran at this size. The final [limit on the bytes of a h
 
 The heal has not run at full size since it collapsed there, and [the second view of a few coordinators](../bugs/limits/join-order-of-a-few-coordinators-built-a-second-view.md) was fixed on local processes only.
 This run asks whether the first minute, the cut and the heal still stall with 5e10 sales, what rate 300 machines sustain, and where the time goes now. Thirty machines [had no stall at a heal](stalls-on-thirty-machines.md), so they cannot answer that.
+
+Commit c2c646a0 ran once. With the two attempts below, that cost 480 core-hours. The host took 3 to 6% of the machines' time before the heal. The CPU shares of the load and of the first execution are those up to about the 90%.
+
+| phase | limit | half | 90% | last | computing | sending | other | stolen | disk | idle | why the last were last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| generating and loading | 190 s | 439 s | 494 s | 629 s | 22% | 9% | 30% | 5% | 1% | 34% | The last, n52, took 163 s instead of 51 s to generate its file. |
+| first execution | 0.9 s | 9.0 s | 10.6 s | 15.5 s | 36% | 3% | 21% | 6% | 0.5% | 34% | The last task ran for 13 s and the median one for 6 s. In the tail, the mean machine was 64% idle. |
+| repeated under writes, warm: median of six | 0.03 s | 0.06 s | 0.08 s | 0.12 s | 8% | 7% | 21% | 3% | 0.6% | 61% | Other machines each time. The median task ran for 3 to 8 ms, and the longest for 44 to 107 ms. |
+
+| stream of main queries, under writes | queries | median | p99 | p99 without n52 | maximum | computing | sending | other | stolen | idle |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 3 a second, the first minute | 180 | 0.23 s | 37 s | 1.6 s | 61 s | 12% | 6% | 21% | 4% | 56% |
+| the second minute | 180 | 0.16 s | 36 s | 0.86 s | 60 s | | | | | |
+| the third minute | 180 | 0.15 s | 37 s | 0.60 s | 60 s | 8% | 7% | 21% | 3% | 61% |
+| 30 a second | 750 | 0.19 s | 21 s | 1.04 s | 32 s | 13% | 7% | 22% | 3% | 55% |
+| 3 a second: one node killed; paused; slow | 75 each | 0.16; 0.15; 0.18 s | | | 0.7; 1.3; 0.9 s | | | | | |
+| a region cut off for 45 s | 150 | 0.14 s | 2.2 s | | 2.6 s | 6% | 6% | 16% | 3% | 69% |
+| from its heal on | 300 | **274 failed** | | | | 12% | 37% | 32% | 15% | 3% |
+| five minutes after the heal, without clients | | | | | | 4% | 49% | 27% | 10% | 9% |
+
+VERIFY The first minute's median fell from 5.4 to 0.23 s, and the cut's maximum from 27 to 2.6 s, which confirms the fix of the join order.
+
+### What stands in the way
+
+1. **[The heal still collapses](../bugs/cluster/heal-collapses-at-full-size.md).** The fifth run's success did not carry over to the full size.
+2. **One coordinator's queries waited for three minutes.** Every wait of over 3 s before the heal was at n52, which had no idle time throughout. The last ten ended in the same second, 214 s after the start, and one of those had
+   scanned 4 million rows with 1.9 s of CPU. So they waited for one event on that node, perhaps a build of low priority, and no other replica took that work. The cause is unknown, and I tried no fix.
+3. **The warm p99 is 20 times the limit, and the median five times.** Of the median's 0.15 s, the tasks take 0.12 s: half end after two round trips, and the last third is the tail. The machines are 61% idle, so a query waits for messages and for the slowest of 300.
+4. **The first execution is at 17 times its limit.** Its median task computes for 6 s, where the kernel needs 0.27 s, and each machine reads 152 MiB/s from its disk. Its tail is a third of its time.
+5. **Dashboards** [overload thirty machines at three a second](stalls-on-thirty-machines.md). They, and rates above 30 a second, did not run here, because the cluster had collapsed. The fourth run had a p99 of 2.6 s at 300 a second.

@@ -21,6 +21,7 @@ These entries cover membership, network partitions, lost disks and upgrades.
 - [`replica export` omitted the records behind a damaged one](export-of-a-damaged-log.md)
 - [A single node that lost its disk while it grew blocked the cluster](growth-after-disk-loss.md)
 - [Half of a void transaction applied](half-of-a-void-transaction.md)
+- [The heal of a region cut collapses 300 full nodes](heal-collapses-at-full-size.md)
 - [A query fails late behind flapping links](late-failure-behind-flapping-links.md)
 - [A query of `system.conflicts` failed only after 15 s](late-failure-of-conflict-queries.md)
 - [One broken link allowed `--dead` and blocked a drain](layout-change-behind-one-link.md)
