@@ -5,7 +5,7 @@
 ## How it shows
 
 With 5e10 sales, 60,000 rows and three joins a second, a region was cut off for 45 s. About 15 s after the heal, the replication lag had fallen from 62 to 20 s. The histories then stopped answering, and each node's query traffic rose
-from 0.4 to 10 MB/s and its control traffic from 0.1 to 2 MB/s. From then on the lag grew by a second each second, 274 of 300 joins failed, most with `58R01`, and a quarter of the run's writes were not achieved.
+from 0.4 to 10 MB/s and its control traffic from 0.1 to 2 MB/s. From then on the lag grew by a second each second, 274 of 300 joins timed out or failed with `58R01`, and over a quarter of the later writes were still unanswered two minutes after the run.
 
 That traffic continued for the seven minutes after the last client had gone, and the unreplicated commits of one node fell only from 2,046 to 110. The `transfer` threads, which answer the requests for the rows of dimensions,
 had 60% of that node's CPU time, led by `VersionVector::covers`. The `network` threads had 34%, led by the rounds of deferred commits and the serialization of frontiers.
