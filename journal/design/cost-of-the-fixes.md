@@ -67,3 +67,18 @@ and `rumordb-bench drive --scale 0.02 --seconds 12 --price-updates-per-second 10
 
 A till's commit has a second fsync, which took 0.2 ms here and takes longer on a store's disk. A single node writes its storage log twice. I did not examine why the memory grew.
 The host delayed the third run of ce749f5a, which widens its ranges.
+
+## Randomized checks of the last fixes
+
+Commit 69eec7ec ran these checks with seeds from 16180000 on, at a load average of up to 440 on 32 cores. A time limit ended one seed of `test_random_head_office.py`, and left 50 further runs unstarted.
+
+| check | passed |
+| --- | --- |
+| the simulator's random faults | 94 of 94 |
+| `rumordb-checker`, at 3,000 rows a second | 10 of 10 |
+| `check_history.py` | 8 of 10 |
+| the seeded system tests | 25 of 25 that ended |
+| an upgrade from 465115b8 under load, with stores, tokens and backups | 1 of 1 |
+
+In the two failed runs, eight reads of pools without a token failed with `58R01`. The first of each run happened while two nodes with that client's writes were unreachable. The manual allows that error, but the checker does not, and I did not change it.
+Of twenty earlier runs on commit 89eae7c5, five failed: two in the same way, two with false conflicts, and one with three such errors up to 5.4 s after the links had stopped flapping. That last one is unexplained.

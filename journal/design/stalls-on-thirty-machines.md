@@ -34,7 +34,7 @@ No write failed, and each region sustained its rate. The refill of the empty dis
   so all nodes built a second view. The other four took up to 4.4 s, between 15 and 23 s after the start. My guess from 300 machines, one slow machine's build, was wrong.
 - **The restart.** The nodes were ready after 5 s. About 25 concurrent queries then filled each node's query memory with their own lookups, and failed with `53200`.
 
-Both causes were fixed afterwards. The first fix [held on 300 machines](where-the-time-goes.md#sixth-run-the-final-code-at-full-size), and the second has run only on local processes.
+Both causes were fixed afterwards. The first fix [held on 300 machines](where-the-time-goes.md#sixth-run-the-heal-at-full-size), and the second has run only on local processes.
 
 ## The dashboard mix
 

@@ -42,4 +42,4 @@ Both forms start it about 85 s after the insert of the rows that expire.
 **Cause.** Not reproduced. The test asserts a duration, but ran in the pool with the lower priority. A check of a segment that began at a nice value of 12 cannot be interrupted,
 so CPU starvation can delay `VACUUM`. The test took 207 s, which leaves the usual 60 s for its upserts, so those were not starved.
 
-**Change.** The test has the marker `load_sensitive`. Its workload, timeout and assertions are the same.
+**Change.** The test has the marker `load_sensitive`. Its workload, timeout and assertions are the same. A review found that the higher priority eases the test, and that a stall in the product is not ruled out.
