@@ -102,6 +102,7 @@ These entries cover upserts, increments, `RETURNING`, and missing or false confl
 - [A statement that showed no row of a table hid a lost update](statement-without-the-row-hid-lost-update.md)
 - [A write was checked against only one of the queries that may have shown its value](grouped-and-uncertain-scans.md)
 - [The limits of read tracking removed conflicts](read-tracking-limits-removed-conflicts.md)
+- [A lost update is not listed after RETURNING, a reload, an increment and a copy](returned-value-after-a-reload-and-a-copy.md)
 - [A value of `RETURNING` did not count after a `TRUNCATE` and a reload](returned-value-after-a-reload.md)
 - [Lost updates of indirectly shown or assigned values were not listed](values-shown-indirectly.md)
 - [A request at a paused node overwrote its client's later write without a conflict](request-in-the-socket-of-a-paused-node.md)
